@@ -14,6 +14,9 @@ A copy of a stopped server's folder would restore, but it brings back whatever w
 | A second connection | The server holds the file's lock, and a rollback journal lets no reader in beside a writer. |
 | **SQLite's backup API on the server's own connection,** 1 MiB between two batches of jobs | Chosen. Commits on that connection reach the copy too, so it never starts again. |
 
+With a database of 567 MB, three backups took 5.1, 5.1 and 4.2 s. A post was written every 20 ms meanwhile, and the slowest waited 190, 172 and 351 ms, against 27, 22 and 25 ms with no backup. The median went from 7 to 9 ms to 10 to 13 ms.
+One restore took 1.4 s. That was a debug build on four cores of a busy machine, so take it only as a bound. A server with thousands of members has not been restored.
+
 The copy is made in the server's folder and then streamed, since a unit may write nowhere else. That needs room for a second database. A backup never replaces a file: a server that has lost its folder starts empty, and the next nightly run would have replaced the only good backup with an empty one.
 
 ## What a restore must not bring back
@@ -47,3 +50,6 @@ The member takes a place and counts towards the hourly limit, like any sign-up. 
 
 - `hearth host` said `ready` once its personal server had connected. A node that has just started is connected before it has a leader, so the first phrase was told to try again. Both now wait for a confirmed view.
 - A whole machine that was restored had lost its founder and its node's address, and printed the first invite again, which had ended with the epoch.
+- A member who had revoked the server's key was thought to be able to give it a new one with `account recover`. But that asks the host with the old key, which a private group does not answer. A restored member whose records are still held back now always gets a new key, and in a browser another member's key asks.
+
+With the holding back switched off and sessions left in the backup, the four tests of retractions, revoked keys, revoked devices and sessions all failed.

@@ -15,7 +15,7 @@ use crate::api::{AddMember, Identity, Origin, Residents};
 use crate::connection::SharedLink;
 use crate::keys::{KeyFiles, Seed};
 use crate::store::prepared::Prepared;
-use crate::store::{Database, members};
+use crate::store::{Database, members, restored};
 use parking_lot::RwLock;
 
 /// Members on one server.
@@ -223,6 +223,11 @@ impl Members {
         let Some(member) = self.roster.read().get(did.as_str()).cloned() else {
             return Ok(None);
         };
+        // A restored server's key that has been refused cannot ask a private group whether it is revoked.
+        let unchecked = self.db.read(move |db| restored::groups_of(db, &did));
+        if !unchecked.await?.is_empty() {
+            return Ok(None);
+        }
         let key = member.device.key.public();
         Ok((!self.is_revoked(&member, key).await?).then_some(member))
     }

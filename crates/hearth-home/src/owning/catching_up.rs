@@ -10,7 +10,7 @@ use hearth_client::home::SWEEPS_AT_ONCE;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetVerdicts;
-use hearth_core::{Did, GroupId, Seq, Verdict, limits};
+use hearth_core::{Did, GroupId, PublicKey, Seq, Verdict, limits};
 use tokio::time::{Instant, sleep};
 
 use super::Owning;
@@ -23,8 +23,8 @@ const LOOK_PERIOD: Duration = Duration::from_millis(500);
 /// The pause after a member's try has failed.
 const PAUSE: Backoff = Backoff::new(1_000, 600_000);
 
-/// When each member who has had a failure is tried next, and how many they have had.
-type Setbacks = HashMap<Did, (Instant, u32)>;
+/// When each key that has had a failure is tried next, and how many it has had. A member with a new key begins anew.
+type Setbacks = HashMap<PublicKey, (Instant, u32)>;
 
 impl Owning {
     /// Works through the list, for ever.
@@ -42,38 +42,44 @@ impl Owning {
 
     /// Everyone's retractions come before anyone's fetch, which can take long.
     async fn catch_up_all(&self, setbacks: &mut Setbacks) -> Result<(), Error> {
-        let (mut due, now) = (self.db.read(restored::catching_up).await?, Instant::now());
-        due.retain(|did| setbacks.get(did).is_none_or(|(next, _)| *next <= now));
-        let check = async |did| (did, self.check_restored(did).await);
+        let (listed, now) = (self.db.read(restored::catching_up).await?, Instant::now());
+        let resident = |did: &Did| self.members.roster.read().get(did.as_str()).cloned();
+        let key = |member: &Member| member.device.key.public();
+        let mut due = Vec::from_iter(listed.iter().filter_map(resident));
+        due.retain(|it| setbacks.get(&key(it)).is_none_or(|(next, _)| *next <= now));
+        let check = async |member: Arc<Member>| (self.check_restored(&member).await, member);
         let checked = stream::iter(due)
             .map(check)
             .buffer_unordered(SWEEPS_AT_ONCE);
-        let fetch = async |(did, checked): (Did, Result<(), Error>)| match checked {
-            Ok(()) => (did, self.fetch_everything(did).await),
-            failed => (did, failed),
+        let fetch = async |(checked, member): (Result<(), Error>, Arc<Member>)| match checked {
+            Ok(()) => (self.fetch_everything(&member).await, member),
+            failed => (failed, member),
         };
         let checked = stream::iter(checked.collect::<Vec<_>>().await);
         let outcomes = checked.map(fetch).buffer_unordered(SWEEPS_AT_ONCE);
-        for (did, outcome) in outcomes.collect::<Vec<_>>().await {
-            let count = setbacks.remove(&did).map_or(0, |(_, count)| count);
+        for (outcome, member) in outcomes.collect::<Vec<_>>().await {
+            let count = setbacks.remove(&key(&member)).map_or(0, |(_, count)| count);
             if let Err(error) = outcome {
-                tracing::info!("{did} has yet to catch up with the host: {error}");
+                tracing::info!(
+                    "{} has yet to catch up with the host: {error}",
+                    member.name()
+                );
                 let next = Instant::now() + Duration::from_millis(PAUSE.ms(count));
-                setbacks.insert(did, (next, count + 1));
+                setbacks.insert(key(&member), (next, count + 1));
             }
         }
         Ok(())
     }
 
     /// Learns what a member has retracted and revoked since the backup. A group that cannot tell holds up no other.
-    async fn check_restored(&self, did: Did) -> Result<(), Error> {
-        let (member, mut outcome) = (self.members.member(Some(did.as_str())).await?, Ok(()));
+    async fn check_restored(&self, member: &Member) -> Result<(), Error> {
+        let (did, mut outcome) = (member.did, Ok(()));
         for group in self
             .db
             .read(move |db| restored::groups_of(db, &did))
             .await?
         {
-            outcome = outcome.and(self.check_posts(&member, group).await);
+            outcome = outcome.and(self.check_posts(member, group).await);
         }
         outcome?;
         if self
@@ -88,7 +94,7 @@ impl Owning {
                 .len()
                 > 1
             {
-                self.find_devices(&member).await?;
+                self.find_devices(member).await?;
             }
             self.db
                 .write(move |db| restored::trust_devices(db, &did))
@@ -172,9 +178,9 @@ impl Owning {
     }
 
     /// Takes up a member's groups, and fetches those of their posts that are not here, as far as their room goes.
-    async fn fetch_everything(&self, did: Did) -> Result<(), Error> {
-        let member = self.members.member(Some(did.as_str())).await?;
-        let groups = self.groups_at_host(&member, usize::MAX).await;
+    async fn fetch_everything(&self, member: &Member) -> Result<(), Error> {
+        let did = member.did;
+        let groups = self.groups_at_host(member, usize::MAX).await;
         let unlisted = || Error::Unavailable("the host cannot list their groups now".into());
         let (mut groups, mut outcome) = (groups.ok_or_else(unlisted)?, Ok(()));
         let room = || self.db.read(move |db| rooms::of(db, &did));
@@ -184,7 +190,7 @@ impl Owning {
             if !free.contains(&group) && room().await?.is_some_and(|it| !it.takes_a_view()) {
                 continue;
             }
-            match self.fetch_group(&member, group).await {
+            match self.fetch_group(member, group).await {
                 Err(error) if error == rooms::full() => {
                     tracing::warn!("{did} has no room for all their posts")
                 }

@@ -17,13 +17,14 @@ export function handleSigning() {
   onSubmit(fixture("by-phrase"), async () => {
     const field = /** @type {HTMLTextAreaElement} */ (fixture("phrase"));
     const root = await rootOf(await seedOf(field.value));
-    const { challenge, device } = await newChallenge();
-    const proof = await root.prove(challenge);
+    const proof = await root.prove((await newChallenge()).challenge);
     let begun = await request("/sign-in/phrase", proof);
-    if (begun.may_move_in) {
-      if (!(await agrees(MOVING_IN, "Bring it here"))) return;
-      begun = await request("/move-in", { proof, grant: await root.grant(device) });
+    if (begun.may_move_in && (await agrees(MOVING_IN, "Bring it here"))) {
+      const { challenge, device } = await newChallenge();
+      const [proof, grant] = [await root.prove(challenge), await root.grant(device)];
+      begun = await request("/move-in", { proof, grant });
     }
+    if (!begun.token) return;
     field.value = "";
     await enter(begun);
   });

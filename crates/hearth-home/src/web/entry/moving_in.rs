@@ -1,7 +1,8 @@
 //! Bringing an account to this server with only its phrase, as after the loss of another.
 //!
 //! It is a sign-up for someone who is in the group already, and so needs no invite. The browser first proves the root
-//! key, and grants this server a key only once its member has agreed to that.
+//! key, and grants this server a key only once its member has agreed to that. Someone who once moved away, and revoked
+//! this server's key, comes back in the same way.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use super::sign_up::local_name;
 use crate::Error;
 use crate::api::ListMembers;
 use crate::members::Member;
-use crate::store::{removals, restored, sign_ups};
+use crate::store::{members, removals, restored, sign_ups};
 use crate::tasks::to_its_end;
 use crate::views::CONFIRM_PATIENCE;
 use crate::web::App;
@@ -97,6 +98,26 @@ impl App {
         Err(refusal)
     }
 
+    /// Whether a member here has revoked this server's key, as a group that takes sign-ups says. They cannot ask
+    /// for themselves, since that key reads no private group.
+    pub(super) async fn has_moved_out(&self, member: &Member) -> Result<bool, Error> {
+        let (did, key) = (member.did, member.device.key.public());
+        for terms in self.db.read(sign_ups::all_terms).await? {
+            let Some(reader) = self.reader_for(&terms).filter(|_| terms.people > 0) else {
+                continue;
+            };
+            let reader = self.members.member(Some(reader.as_str())).await?;
+            if (self
+                .members
+                .group_says_revoked(&reader.device, (terms.group, did, key)))
+            .await
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// A member's display name, if they have one and it can be had now.
     async fn name_in(&self, reader: &Member, group: GroupId, from: MemberNo) -> String {
         let (group, limit) = (group.to_string(), 1);
@@ -111,16 +132,24 @@ impl App {
     async fn move_in(&self, Mover { proof, grant }: Mover) -> Result<Begun, Error> {
         let (device, seed) = proof.granted_device(&self.site, &grant)?;
         let did = device.author;
-        let lives_here = || self.members.roster.read().get(did.as_str()).is_some();
-        let taken = match lives_here() {
-            true => None,
-            false => Some(self.group_that_takes(did).await?),
+        let key_here = || {
+            let roster = self.members.roster.read();
+            roster.get(did.as_str()).map(|it| it.device.key.public())
+        };
+        let resident = self.members.roster.read().get(did.as_str()).cloned();
+        let old_key = resident.as_ref().map(|it| it.device.key.public());
+        let taken = match resident {
+            Some(member) if !self.has_moved_out(&member).await? => None,
+            _ => Some(self.group_that_takes(did).await?),
         };
         let admitting = self.members.admitting.lock().await;
         (self.site.challenges).spend(&proof.challenge, hearth_client::now_ms())?;
-        if let Some((group, name)) = taken.filter(|_| !lives_here()) {
+        if let Some((group, name)) = taken.filter(|_| key_here() == old_key) {
             let add = move |db: &_| {
-                sign_ups::add_uninvited(db, &did, group, now_ms())?;
+                match old_key {
+                    Some(key) => members::note_enforced(db, &did, key)?,
+                    None => sign_ups::add_uninvited(db, &did, group, now_ms())?,
+                }
                 restored::begin_catching_up(db, &did)
             };
             self.db.write(add).await?;

@@ -57,13 +57,12 @@ impl Proof {
 
 /// What a phrase leads to.
 #[derive(Serialize)]
-#[serde(untagged)]
-pub(super) enum Outcome {
-    SignedIn(Begun),
-    /// Its member lives elsewhere, and may [move in](super::moving_in) with the same challenge.
-    Stranger {
-        may_move_in: bool,
-    },
+pub(super) struct Outcome {
+    /// There is none if its member has no account here.
+    #[serde(flatten)]
+    session: Option<Begun>,
+    /// Whether this server cannot act for them, but they may [let it](super::moving_in).
+    may_move_in: bool,
 }
 
 fn signature(bytes: &[u8]) -> Result<Signature, Error> {
@@ -84,10 +83,18 @@ pub(super) async fn sign_in(
     Json(proof): Json<Proof>,
 ) -> Result<Json<Outcome>, Error> {
     let did = proof.signer(&app.site)?;
-    if app.members.roster.read().get(did.as_str()).is_none() {
+    let resident = app.members.roster.read().get(did.as_str()).cloned();
+    let Some(member) = resident else {
         app.group_that_takes(did).await?;
-        return Ok(Json(Outcome::Stranger { may_move_in: true }));
-    }
+        let (session, may_move_in) = (None, true);
+        return Ok(Json(Outcome {
+            session,
+            may_move_in,
+        }));
+    };
     app.site.challenges.spend(&proof.challenge, now_ms())?;
-    Ok(Json(Outcome::SignedIn(app.begin_session(did).await?)))
+    Ok(Json(Outcome {
+        session: Some(app.begin_session(did).await?),
+        may_move_in: app.has_moved_out(&member).await?,
+    }))
 }

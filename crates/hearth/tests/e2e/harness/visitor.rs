@@ -46,6 +46,12 @@ impl Visitor {
         Did::of(&self.root().public())
     }
 
+    pub(crate) fn phrase(&self) -> String {
+        bip39::Mnemonic::from_entropy(&self.seed)
+            .unwrap()
+            .to_string()
+    }
+
     /// Opens a link that signs in.
     pub(crate) fn open(&mut self, link: &str) -> Result<(), Value> {
         let key = link.strip_prefix(&format!("{}/#key=", self.origin));
@@ -62,10 +68,11 @@ impl Visitor {
 
     /// Types their phrase, and agrees to whatever is asked. Returns whether their account had to be brought here.
     pub(crate) fn use_phrase(&mut self) -> Result<bool, Value> {
-        let (proof, grant) = self.answer_challenge()?;
+        let (proof, _) = self.answer_challenge()?;
         let mut begun = self.send("/sign-in/phrase", proof.to_string())?;
         let moves_in = begun["may_move_in"] == true;
         if moves_in {
+            let (proof, grant) = self.answer_challenge()?;
             begun = self.send(
                 "/move-in",
                 json!({"proof": proof, "grant": grant}).to_string(),

@@ -121,8 +121,70 @@ fn a_phrase_brings_in_only_a_current_member_for_whom_there_is_room() {
     assert!(refusal(&mut first).contains("has removed your account"));
 }
 
+/// Someone who signed up moves to a server of their own after the backup, retracts a post there, and revokes the
+/// old server's key. The community's personal server is then restored.
+fn restored_after_a_move(community: &mut Community) -> Visitor {
+    community.start();
+    let mover = community.newcomer("Birch");
+    mover.post(GROUP, "kept");
+    let regret = mover.post(GROUP, "a regret").text("uri");
+    let file = community.back_up_accounts();
+    let old_key = community.owner().ok(&["account", "list"])["members"][1].text("device");
+    let own = community.own_server().typing(&mover.phrase());
+    own.ok(&["account", "recover"]);
+    own.ok(&["retract", &regret]);
+    own.post(GROUP, "from elsewhere");
+    own.ok(&["device", "revoke", &old_key]);
+    community.lose("community/home");
+    community.owner().ok(&["restore", &file]);
+    community.start();
+    community.until_said("refuses this server's key");
+    mover
+}
+
+/// The mover's account on the community's server works again, with all that they did elsewhere.
+fn is_back(community: &Community, mover: &Visitor) {
+    until_theirs(mover, "from elsewhere");
+    mover.post(GROUP, "back again");
+    let texts = ["kept", "(retracted)", "from elsewhere", "back again"];
+    assert_eq!(community.owner().texts(GROUP), texts);
+    assert!(
+        community
+            .dev
+            .files_holding("community/home", "a regret")
+            .is_empty()
+    );
+}
+
 #[test]
-fn a_whole_machine_comes_back_from_its_authority_and_its_two_backups() {
+fn someone_who_has_revoked_the_servers_key_can_give_it_a_new_one_in_a_browser() {
+    let mut community = Community::new();
+    let mut mover = restored_after_a_move(&mut community);
+    assert_eq!(mover.use_phrase(), Ok(true));
+    is_back(&community, &mover);
+}
+
+#[test]
+fn someone_who_has_revoked_the_servers_key_can_give_it_a_new_one_on_the_command_line() {
+    let mut community = Community::new();
+    let mut mover = restored_after_a_move(&mut community);
+    let typing = community.owner().typing(&mover.phrase());
+    typing.ok(&["account", "recover"]);
+    assert_eq!(mover.use_phrase(), Ok(false));
+    is_back(&community, &mover);
+}
+
+#[test]
+fn a_whole_machine_comes_back_from_the_copies_that_the_manual_names() {
+    restore_whole_machine(true);
+}
+
+#[test]
+fn a_whole_machine_comes_back_without_the_note_of_its_owner_and_group() {
+    restore_whole_machine(false);
+}
+
+fn restore_whole_machine(has_note: bool) {
     let mut community = Community::new();
     community.start();
     let mut newcomer = community.newcomer("Birch");
@@ -136,6 +198,7 @@ fn a_whole_machine_comes_back_from_its_authority_and_its_two_backups() {
     assert_eq!(backed_up.code, 0, "{backed_up:?}");
     let authority = community.path("authority");
     fs::rename(community.path("community/authority"), &authority).unwrap();
+    let note = fs::read(community.path("community/community.json")).unwrap();
     community.lose("community");
     fs::remove_dir_all(community.path("orders")).unwrap();
 
@@ -148,6 +211,9 @@ fn a_whole_machine_comes_back_from_its_authority_and_its_two_backups() {
     let restored = Cli::new(community.dev.dir()).run(&[&restore[..], &key].concat());
     assert_eq!(restored.code, 0, "{restored:?}");
     assert!(community.refusal().contains("whose it is"));
+    if has_note {
+        fs::write(community.path("community/community.json"), note).unwrap();
+    }
     community.owner().ok(&["restore", &accounts]);
     community.start();
     assert_eq!(newcomer.use_phrase(), Ok(false));
@@ -169,7 +235,14 @@ fn a_whole_machine_comes_back_from_its_authority_and_its_two_backups() {
             .column("groups", "name"),
         [GROUP]
     );
-    community.newcomer("Cedar").post(GROUP, "new here");
+    let made = || {
+        community
+            .owner()
+            .ok(&["invite", "create", GROUP])
+            .text("link")
+    };
+    let invite = community.link("/join").unwrap_or_else(made);
+    community.visitor().sign_up(&invite, "Cedar").unwrap();
     eventually("clients are told the node's address", || {
         (community.look("/cluster")).is_some_and(|it| it["nodes"][0]["url"].is_string())
     });

@@ -16,13 +16,18 @@ use crate::harness::{Cli, Fields, HEARTH, eventually, is_ours};
 const NODE_PATH: &str = "/xrpc/example.hearth.describeServer";
 
 impl Community {
-    /// A member with a personal server of their own, who has joined through the HTTPS port.
-    fn outsider(&mut self, invite: &str) -> Cli {
+    /// Another personal server, which reaches the node through the HTTPS port.
+    fn own_server(&mut self) -> Cli {
         let options = [
             format!("--server={}", self.origin()),
             format!("--ca={}", self.path("chain.pem").display()),
         ];
-        let outsider = self.dev.add_home_with("outsider", &options);
+        self.dev.add_home_with("outsider", &options)
+    }
+
+    /// A member of such a server, who has joined.
+    fn outsider(&mut self, invite: &str) -> Cli {
+        let outsider = self.own_server();
         outsider.ok(&["join", invite]);
         outsider
     }
