@@ -51,5 +51,6 @@ The member takes a place and counts towards the hourly limit, like any sign-up. 
 - `hearth host` said `ready` once its personal server had connected. A node that has just started is connected before it has a leader, so the first phrase was told to try again. Both now wait for a confirmed view.
 - A whole machine that was restored had lost its founder and its node's address, and printed the first invite again, which had ended with the epoch.
 - A member who had revoked the server's key was thought to be able to give it a new one with `account recover`. But that asks the host with the old key, which a private group does not answer. A restored member whose records are still held back now always gets a new key, and in a browser another member's key asks.
+- Once private groups [wanted a root key's word](vouching.md) after a loss, a restored machine shut out every browser member. They must type their phrase anyway, so the page now signs that word too.
 
 With the holding back switched off and sessions left in the backup, the four tests of retractions, revoked keys, revoked devices and sessions all failed.

@@ -32,7 +32,7 @@ A relay learns each member's trusted devices with its list of members, and from 
 
 | Gap | What would end it |
 |---|---|
-| A browser-only member waits for the operator. | The page that signs in by phrase could sign the same word. |
+| A browser-only member must type their phrase again. The page that signs in by phrase signs the same word. | Nothing, since no browser keeps the root key. |
 | A server that reaches the host only through peers waits too. | Peers would have to carry a `vouch` from a device that they must tell nothing else, the epoch excepted. |
 | The stolen device reads a group that its member joins or founds after the loss. | Trust only the key that signed the join. A member with two devices and no stored root key would then need their phrase after a disaster of years ago. |
 | It writes, and fetches its member's own texts. A moderator's could thus invite a thief, once the seal has gone. | Refuse those too. That would hold back the texts and retractions of everyone who has no root key at hand. |

@@ -38,7 +38,12 @@ impl Members {
             devices.extend(earlier.into_iter().filter(|it| !keys.contains(it)));
         }
         devices.truncate(limits::REPORTED_DEVICES);
-        let vouch = Action::vouch(root, epoch, devices);
+        self.keep_vouch(did, Action::vouch(root, epoch, devices))
+            .await
+    }
+
+    /// Keeps a word that the member's root key has signed, and plans to tell their groups.
+    pub(crate) async fn keep_vouch(&self, did: Did, vouch: Action) -> Result<(), Error> {
         (self
             .db
             .write(move |db| settings::set_vouch(db, did, &vouch)))

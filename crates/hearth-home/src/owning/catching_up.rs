@@ -104,7 +104,7 @@ impl Owning {
     }
 
     /// Erases those of a member's restored posts in a group that are retracted, and releases the others.
-    async fn check_posts(&self, member: &Member, group: GroupId) -> Result<(), Error> {
+    pub(super) async fn check_posts(&self, member: &Member, group: GroupId) -> Result<(), Error> {
         let did = member.did;
         if !self.hear_retractions_of(group, did).await? && self.is_known(member, group).await? {
             return Err(Error::Forbidden(format!(

@@ -16,7 +16,7 @@ use crate::api::{FetchRecords, FetchedRecords};
 use crate::members::Member;
 use crate::store::groups::Membership;
 use crate::store::recovered::Recovered;
-use crate::store::{records, rooms};
+use crate::store::{records, restored, rooms};
 use crate::views::{CONFIRM_PATIENCE, attachments};
 
 /// One call asks for records until they have this many bytes.
@@ -30,6 +30,10 @@ impl Owning {
         FetchRecords { group, after }: FetchRecords,
     ) -> Result<FetchedRecords, Error> {
         let (owner, versions) = (member.did, true);
+        let unchecked = self.db.read(move |db| restored::groups_of(db, &owner));
+        if unchecked.await?.contains(&group) {
+            self.check_posts(member, group).await?;
+        }
         let request = GetOwnPosts {
             versions,
             ..GetOwnPosts::after(group, after)

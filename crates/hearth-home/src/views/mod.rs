@@ -281,8 +281,8 @@ fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
             return Error::Forbidden(format!(
                 "the group {group} is private, and since its host lost data it cannot tell this \
                  device from a stolen one; start your personal server that has your root key, or \
-                 give your recovery phrase to `hearth group confirm {group}`, or ask the host's \
-                 operator to waive the devices of {did}"
+                 sign in again with your recovery phrase, or give that to `hearth group confirm \
+                 {group}`, or ask the host's operator to waive the devices of {did}"
             ));
         }
         None => {}

@@ -25,6 +25,7 @@ export function handleSigning() {
       begun = await request("/move-in", { proof, grant });
     }
     if (!begun.token) return;
+    if (begun.vouch) await request("/vouch", await root.vouch(begun.vouch));
     field.value = "";
     await enter(begun);
   });

@@ -8,6 +8,7 @@ mod moving_in;
 mod passkeys;
 mod phrase;
 mod sign_up;
+mod vouching;
 
 use crate::web::App;
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub(super) fn router() -> Router<Arc<App>> {
         .route("/sign-in/phrase", post(phrase::sign_in))
         .route("/sign-in/passkey", post(passkeys::sign_in))
         .route("/move-in", post(moving_in::move_in))
+        .route("/vouch", post(vouching::vouch))
         .route("/sign-up/group", post(sign_up::describe))
         .route("/sign-up", post(sign_up::sign_up))
         .layer(DefaultBodyLimit::max(REQUEST_BYTES))

@@ -14,7 +14,7 @@ use hearth_core::{Did, GroupId, MemberNo, Standing};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 
-use super::phrase::Proof;
+use super::phrase::{Outcome, Proof};
 use super::sign_up::local_name;
 use crate::Error;
 use crate::api::ListMembers;
@@ -23,7 +23,7 @@ use crate::store::{members, removals, restored, sign_ups};
 use crate::tasks::to_its_end;
 use crate::views::CONFIRM_PATIENCE;
 use crate::web::App;
-use crate::web::sessions::{Begun, now_ms};
+use crate::web::sessions::now_ms;
 
 /// Anyone can make up a phrase, so only this many are asked about at once.
 static ASKING: Semaphore = Semaphore::const_new(4);
@@ -40,7 +40,7 @@ pub(super) struct Mover {
 pub(super) async fn move_in(
     State(app): State<Arc<App>>,
     Json(mover): Json<Mover>,
-) -> Result<Json<Begun>, Error> {
+) -> Result<Json<Outcome>, Error> {
     to_its_end(async move { app.move_in(mover).await })
         .await
         .map(Json)
@@ -129,7 +129,7 @@ impl App {
         name.unwrap_or_default()
     }
 
-    async fn move_in(&self, Mover { proof, grant }: Mover) -> Result<Begun, Error> {
+    async fn move_in(&self, Mover { proof, grant }: Mover) -> Result<Outcome, Error> {
         let (device, seed) = proof.granted_device(&self.site, &grant)?;
         let did = device.author;
         let key_here = || {
@@ -167,6 +167,6 @@ impl App {
                 .await
                 .ok();
         }
-        self.begin_session(did).await
+        self.enter_by_phrase(did, false).await
     }
 }

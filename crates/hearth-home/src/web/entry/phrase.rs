@@ -10,6 +10,7 @@ use hearth_core::format::run::grant_claim;
 use hearth_core::{Claim, Device, Did, Hash, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
+use super::vouching::Wanted;
 use crate::Error;
 use crate::keys::Seed;
 use crate::web::App;
@@ -63,9 +64,27 @@ pub(super) struct Outcome {
     session: Option<Begun>,
     /// Whether this server cannot act for them, but they may [let it](super::moving_in).
     may_move_in: bool,
+    /// What their groups want [signed](super::vouching) before this server may read them.
+    vouch: Option<Wanted>,
 }
 
-fn signature(bytes: &[u8]) -> Result<Signature, Error> {
+impl App {
+    /// Signs in a member who has proved their root key.
+    pub(super) async fn enter_by_phrase(
+        &self,
+        did: Did,
+        may_move_in: bool,
+    ) -> Result<Outcome, Error> {
+        Ok(Outcome {
+            session: Some(self.begin_session(did).await?),
+            may_move_in,
+            // A key that they have revoked gets no word.
+            vouch: self.wanted_word(did).await.filter(|_| !may_move_in),
+        })
+    }
+}
+
+pub(super) fn signature(bytes: &[u8]) -> Result<Signature, Error> {
     bytes.try_into().map(Signature).map_err(|_| forged())
 }
 
@@ -86,15 +105,13 @@ pub(super) async fn sign_in(
     let resident = app.members.roster.read().get(did.as_str()).cloned();
     let Some(member) = resident else {
         app.group_that_takes(did).await?;
-        let (session, may_move_in) = (None, true);
         return Ok(Json(Outcome {
-            session,
-            may_move_in,
+            session: None,
+            may_move_in: true,
+            vouch: None,
         }));
     };
     app.site.challenges.spend(&proof.challenge, now_ms())?;
-    Ok(Json(Outcome {
-        session: Some(app.begin_session(did).await?),
-        may_move_in: app.has_moved_out(&member).await?,
-    }))
+    let has_moved_out = app.has_moved_out(&member).await?;
+    app.enter_by_phrase(did, has_moved_out).await.map(Json)
 }

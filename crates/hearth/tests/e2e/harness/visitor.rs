@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearth_core::{Device, Did, Hash, PublicKey, SecretKey};
+use hearth_core::{Action, Device, Did, Hash, PublicKey, SecretKey};
 use hearth_home::api::{Method, Settle};
 use serde_json::{Value, json};
 use ureq::tls::{Certificate, TlsConfig};
@@ -79,6 +79,16 @@ impl Visitor {
             )?;
         }
         self.token = begun.text("token");
+        if let Some(epoch) = begun["vouch"]["epoch"].as_u64() {
+            let device =
+                PublicKey(serde_json::from_value(begun["vouch"]["device"].take()).unwrap());
+            let Action::Vouch { sig, .. } = Action::vouch(&self.root(), epoch as u32, vec![device])
+            else {
+                unreachable!()
+            };
+            let word = json!({"root": self.root().public().0, "signature": sig.0.to_vec()});
+            self.send("/vouch", word.to_string())?;
+        }
         Ok(moves_in)
     }
 

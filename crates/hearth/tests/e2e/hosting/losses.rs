@@ -191,6 +191,7 @@ fn restore_whole_machine(has_note: bool) {
     newcomer.post(GROUP, "in both backups");
     let regret = newcomer.post(GROUP, "a regret").text("uri");
     let accounts = community.back_up_accounts();
+    let mut latecomer = community.newcomer("Alder");
     (community.owner()).ok(&["--as", newcomer.did().as_str(), "retract", &regret]);
     let [groups, folder] =
         ["groups", "community"].map(|it| community.path(it).to_str().unwrap().to_owned());
@@ -218,6 +219,11 @@ fn restore_whole_machine(has_note: bool) {
     community.start();
     assert_eq!(newcomer.use_phrase(), Ok(false));
     newcomer.post(GROUP, "again");
+    assert_eq!(latecomer.use_phrase(), Ok(true));
+    eventually("the group is theirs to read", || {
+        let read = ["--as", latecomer.did().as_str(), "read", GROUP, "general"].map(String::from);
+        community.owner().run(&read.each_ref().map(|it| &**it)).code == 0
+    });
     let texts = ["in both backups", "(retracted)", "again"];
     eventually("the texts are back", || {
         community.owner().texts(GROUP) == texts
