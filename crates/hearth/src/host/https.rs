@@ -1,9 +1,11 @@
 //! Making HTTP requests, one to a connection.
 
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{self, Poll};
 
 use anyhow::{Context, Result, ensure};
 use hearth_client::{addresses_at, certificates_in, connect, first_to_answer, tls_provider};
@@ -15,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use instant_acme::{BodyWrapper, BytesResponse, HttpClient};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsConnector;
 
 /// Sends one request on `stream`, which lasts until the reply has been read or dropped.
@@ -24,9 +26,53 @@ where
     S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     B: Body<Data: Send, Error: Into<Box<dyn std::error::Error + Send + Sync>>> + Send + 'static,
 {
-    let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    let (mut sender, connection) = http1::handshake(TokioIo::new(Hearing(stream))).await?;
     tokio::spawn(connection.with_upgrades());
     Ok(sender.send_request(request).await?)
+}
+
+/// A stream that drops what its other end no longer takes. A server may answer and close before it has read a
+/// request's body, and a failed write would then lose that answer. Reading still tells if there is none.
+struct Hearing<S>(S);
+
+impl<S: AsyncRead + Unpin> AsyncRead for Hearing<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut task::Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Hearing<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut task::Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0)
+            .poll_write(cx, bytes)
+            .map(|written| match written {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::BrokenPipe | ErrorKind::ConnectionReset
+                    ) =>
+                {
+                    Ok(bytes.len())
+                }
+                written => written,
+            })
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut task::Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut task::Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
 }
 
 /// How an ACME authority is asked: it is dialled as every other server is.
@@ -87,4 +133,28 @@ impl HttpClient for Https {
         let failure = |error| instant_acme::Error::Other(format!("{error:#}").into());
         Box::pin(async move { sending.await.map(Into::into).map_err(failure) })
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn an_answer_is_heard_though_its_server_would_not_take_the_request() {
+    use tokio::io::AsyncWriteExt;
+
+    let (near, mut far) = tokio::net::UnixStream::pair().unwrap();
+    socket2::SockRef::from(&far)
+        .shutdown(std::net::Shutdown::Read)
+        .unwrap();
+    let (taken, is_taken) = tokio::sync::oneshot::channel();
+    let body = futures_util::stream::once(async {
+        taken.send(()).unwrap();
+        io::Result::Ok(hyper::body::Frame::data(Bytes::from("unread")))
+    });
+    near.writable().await.unwrap();
+    let request = Request::post("/").body(http_body_util::StreamBody::new(body));
+    let answer = async {
+        is_taken.await.unwrap();
+        far.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await
+    };
+    let (response, _) = tokio::join!(exchange(near, request.unwrap()), answer);
+    assert_eq!(response.unwrap().status(), 204);
 }

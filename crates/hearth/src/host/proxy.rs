@@ -117,7 +117,10 @@ impl Routes {
         let service = service_fn(|request| async {
             Ok::<_, Infallible>(match self.forward(request, place.clone()).await {
                 Ok(response) => response.map(Either::Left),
-                Err(_) => unavailable().map(Either::Right),
+                Err(error) => {
+                    tracing::debug!("a request could not be passed on: {error:#}");
+                    unavailable().map(Either::Right)
+                }
             })
         });
         let mut http = http1::Builder::new();
