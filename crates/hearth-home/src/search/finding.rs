@@ -202,8 +202,11 @@ impl Search {
             let found = indexer.with(move |indexer, index| {
                 indexer.take_in(index)?;
                 let (extent, gap) = (index.extent, indexer.gap(index));
-                let goes_back = extent.filled > 1 && !is_full(index.size_bytes()?, share_bytes);
-                let indexing = goes_back || gap > 0 || index.has_unasked()?;
+                let size_bytes = index.size_bytes()?;
+                let goes_back = extent.filled > 1 && !is_full(size_bytes, share_bytes);
+                // One that has outgrown its share is about to be made anew.
+                let indexing =
+                    goes_back || size_bytes > share_bytes || gap > 0 || index.has_unasked()?;
                 if indexing && may_wait || indexer.is_ending() {
                     return Ok(None);
                 }
