@@ -1,9 +1,9 @@
 //! Waking those who wait for a round of polls, in the time that other work leaves.
 //!
 //! A runtime has one queue. If thousands of connections were woken together, each with seconds of frames to send, a live
-//! edit or a newcomer would stand behind them all. So one is woken in each pass over that queue, and a few more only
-//! once they are late. The rest wait here, where they hold nothing up, and a connection that waits still reads and writes
-//! all else. `journal/relay-first-seconds.md` has the measurements.
+//! edit or a newcomer would stand behind them all. So a few are woken in each pass over that queue. The rest wait here,
+//! where they hold nothing up, and a connection that waits still reads and writes all else. `journal/relay-first-seconds.md`
+//! has the measurements.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,8 @@ use tokio::sync::oneshot;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-/// The least sleep, since waking a thread costs more than an answer.
-const STEP: Duration = Duration::from_millis(8);
-/// One more is woken in each pass for each such span that they are late, so that no load starves them.
-const LATENESS_MS: u128 = 100;
-/// The most that are woken in one pass.
-pub(super) const TOGETHER: usize = 16;
+/// So many are woken together, since waking a thread costs more than an answer.
+const TOGETHER: usize = 16;
 
 /// Those who wait for one `T`.
 pub(super) struct Waiters<T> {
@@ -44,18 +40,16 @@ impl<T> Waiters<T> {
         receiver
     }
 
-    /// Gives each the outcome, at `least` so many in a pass. It must run on the threads that they do.
-    pub(super) async fn release(self, outcome: Arc<T>, least: usize) {
+    /// Gives each the outcome. It must run on the threads that they do.
+    pub(super) async fn release(self, outcome: Arc<T>) {
         let (began, mut all) = (Instant::now(), self.all.into_iter().peekable());
         while let Some(&(delay, _)) = all.peek() {
-            let late = began.elapsed().checked_sub(delay);
-            match late {
-                None => sleep_until(began + delay + STEP).await,
+            match began.elapsed() < delay {
+                true => sleep_until(began + delay).await,
                 // This ends once the thread has nothing else to do, or has done some dozens of things.
-                Some(_) => yield_now().await,
+                false => yield_now().await,
             }
-            let more = late.unwrap_or_default().as_millis() / LATENESS_MS;
-            for (_, waiter) in all.by_ref().take(TOGETHER.min(least + more as usize)) {
+            for (_, waiter) in all.by_ref().take(TOGETHER) {
                 waiter.send(outcome.clone()).ok();
             }
         }
@@ -87,8 +81,8 @@ mod tests {
             live.notified().await;
             done.load(Relaxed) - 100
         });
-        tokio::spawn(waiters.release(Arc::new(()), 1));
-        assert!(ahead.await.unwrap() <= TOGETHER);
+        tokio::spawn(waiters.release(Arc::new(())));
+        assert!(ahead.await.unwrap() <= 2 * TOGETHER);
         futures_util::future::try_join_all(crowd).await.unwrap();
     }
 
