@@ -62,6 +62,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [guests](guests.md): A relay's clients as guests on shared links
 - [relays-that-answer](relays-that-answer.md): Relays that answer what their clients ask
 - [relay-first-seconds](relay-first-seconds.md): A relay in a storm's first seconds
+- [idle-bytes](idle-bytes.md): Why an idle server gets too much in a storm
 - [signed-heads](signed-heads.md): A view is fresh only on the host's word
 - [replay](replay.md): Replaying and auditing a whole log
 
