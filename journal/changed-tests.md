@@ -94,3 +94,8 @@ A sealed private group now refuses its ordinary members, and [devices need vouch
 
 - The browser test "a search says how far it looked, and goes on into older posts" pressed a button that is gone. Its successor finds the old post unasked, at desktop and phone size, and keeps its checks of retraction and paging.
 - The two unit tests of the old search's matching moved to `search/query.rs`, with the same cases.
+
+## A relay that had yet to hear of the epoch
+
+**`an_absent_members_stolen_device_reads_nothing`** failed in four runs of five on a crowded machine. It connected to a relay that had just started, and that relay rightly sent it away on hearing of the second epoch.
+The tests in `mirror.rs` now wait until a new relay's greeting names the host's epoch. No assertion changed.

@@ -47,6 +47,7 @@ impl Mirrored {
         let far = cluster.relay(&[near.address()]);
         let mut readers = Vec::new();
         for relay in [&near, &far] {
+            until_in_epoch_of(relay, &writer).await;
             let mut reader = Reader::as_member(relay.address(), after(group, 0), &owner).await;
             reader.head().await;
             readers.push(reader);
@@ -157,6 +158,14 @@ impl Mirrored {
             .await;
         }
     }
+}
+
+/// A relay sends away the clients that it has greeted before it heard of a later epoch than the first.
+async fn until_in_epoch_of(relay: &Relay, client: &Client) {
+    eventually("the relay has heard of the epoch", async || {
+        (connect(relay.address()).await.hello.epoch >= client.hello.epoch).then_some(())
+    })
+    .await;
 }
 
 fn own_row(group: Group, member: &Member) -> GetMembers {
@@ -368,6 +377,7 @@ async fn an_absent_members_stolen_device_reads_nothing() {
 
     // A relay knows that by itself, whether it saw the entry or was told of it by a node.
     let late = it.cluster.relay(&[it.wire.address]);
+    until_in_epoch_of(&late, &it.writer).await;
     let mut reader = Reader::as_member(late.address(), after(group, 0), &root).await;
     reader.reach(seq).await;
     reader
