@@ -69,7 +69,7 @@ One run in three ended with thousands of these. They are no fault of their own. 
 
 | The storm drained after, s | 76 or less | 79 | 81 | 82 | 84 |
 |---|---|---|---|---|---|
-| Views that did not settle | None, in 12 runs | 9,321 | 14,121; 17,046; 17,770 | 15,448; 19,284 | 29,895 |
+| Views that did not settle | None, in 13 runs | 9,321 | 14,121; 17,046; 17,770 | 15,448; 19,284 | 29,895 |
 
 So they end with a drain that meets its own limit of 60 s.
 
