@@ -9,7 +9,7 @@
 | **A type for each part, holding only what it uses** | Chosen. About 400 calls gained the name of their part, as in `self.views.visit(..)`. They were rewritten from the compiler's errors. |
 
 **`Link` stays one type.** Its one lock is what keeps a view from being ahead of what was learnt from it, such as a ban. Its state moved to the bottom (`link/`), and `following`, `outbox` and `driver` add methods to it in that order.
-For those, `.ci/layers.py` refuses any use of such a method's name from a part that is not above it. It knows no types, so five methods were renamed. It found one upward call that the hand survey had missed.
+For those, `.ci/layers.py` refuses any use of such a method's name from a part that is not above it. It knows no types, so five methods were renamed. It found one upward call that reading the code had missed.
 
 **What had to move.** Signing and storing an edit (`accepting`) came out from under `writes`, since returning and reading need it too. Events and saving (`driver`) went above `outbox` and `following`, while calls to the host (`connection`) stayed below them.
 

@@ -33,15 +33,21 @@ So a [scrub of each page's unused space](experiments/index-scrub) was built. It 
 `POSTS=50000 cargo nextest run --workspace -E 'test(=searching::speed)' --run-ignored only --no-capture`. A newcomer searches through the local API, so each time includes the host's confirmation and fetching the posts that are shown.
 Three nodes and two personal servers shared four cores of a busy machine. It is the tests' build, in which Hearth and SQLite have optimisation level 1. Each cell is the median and the slowest of 20 searches, in ms.
 
-| Query | 50,000 posts |
-|---|---|
-| A common word | 27, 41 |
-| A rare word | 23, 36 |
-| Two words | 28, 44 |
-| A word of the oldest post | 10, 13 |
-| One ideograph of the oldest post | 7, 14 |
-| A common letter from a rare author | 4, 9 |
-| Text, index and time to fill it | 5.2 MB, 18.7 MB, 5.6 s |
+| Query | 50,000 posts, first run | Second run | A million posts, one run |
+|---|---|---|---|
+| A common word | 27, 41 | 12, 67 | 21, 36 |
+| A rare word | 23, 36 | 9, 13 | 43, 56 |
+| Two words | 28, 44 | 9, 15 | 47, 57 |
+| A word of the oldest post | 10, 13 | 2, 2 | 7, 12 |
+| One ideograph of the oldest post | 7, 14 | 2, 5 | 4, 8 |
+| Two letters that no post has, so all are read | | 9, 14 | 154, 171 |
+| A word whose root is common | | 6, 7 | 82, 115 |
+| A common letter from a rare author | 4, 9 | 2, 4 | 2, 8 |
+| One search that must first erase a post | 40 | 15 | 19 |
+| Text and index, MB | 5.2, 18.7 | 5.2, 18.7 | 104, 365 |
+| Time to fill it, s | 5.6 | 3.5 | 109 |
+
+The targets were 100 ms and 500 ms. The file was in the page cache and the host was on loopback, so a cold disk or a distant host adds to these. A search waits for several calls to the host in a row.
 
 ## Not done
 
