@@ -97,10 +97,8 @@ impl Class {
                 brings_traffic: true,
                 ..READS
             },
-            // Only half of what a view costs is done on the threads that are timed.
             Self::Views => Terms {
                 least: 0.075,
-                prices: (0.2, 3.0),
                 doubling: Duration::from_millis(5),
                 brings_traffic: true,
                 yields_to_wave: true,
@@ -121,8 +119,7 @@ impl Class {
 }
 
 impl Terms {
-    pub(crate) fn price(&self, late: Duration, aged: f64) -> f64 {
-        (self.prices.0 * (1.0 + late.div_duration_f64(self.doubling).powi(2)))
-            .min(self.prices.1 / aged)
+    pub(crate) fn price(&self, late: Duration) -> f64 {
+        (self.prices.0 * (1.0 + late.div_duration_f64(self.doubling).powi(2))).min(self.prices.1)
     }
 }

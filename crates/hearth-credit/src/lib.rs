@@ -25,9 +25,9 @@ use signs::Signs;
 
 /// The system adds up the threads' time only about this often.
 const READING: Duration = Duration::from_millis(4);
-/// Backlog begins to age once it has been held back for this long, and is fully aged then.
+/// The least share of backlog begins to grow once it has been held back for this long, and ends growing then.
 const AGEING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(30));
-/// By then its least share is this many times as large, and its highest price this many times as low.
+/// By then it is this many times as large.
 const AGED_SHARES: f64 = 4.5;
 /// Backlog that has had all it asked for during this long is no longer held back.
 const RELIEF: Duration = Duration::from_secs(2);
@@ -165,14 +165,13 @@ impl Scheduler {
         };
         let bought = match gives_way {
             true => 0.0,
-            false => signs.idle / terms.price(signs.lateness(now), aged),
+            false => signs.idle / terms.price(signs.lateness(now)),
         };
         bought.min(terms.greatest).max(terms.least * aged) * room * self.cores
     }
 
     /// A storm's first seconds belong to its handshakes, retractions and views. One that lasts gets ever more, or
-    /// on a node whose live edits are always late it would take many minutes. Lateness beside many idle
-    /// cores is mostly not the backlog's doing, so that counts for ever less.
+    /// on a node whose live edits are always late it would take many minutes.
     fn ageing(&self) -> f64 {
         let held = (self.held_back).map_or(Duration::ZERO, |(first, last)| last - first);
         let part = (held.saturating_sub(AGEING.0)).div_duration_f64(AGEING.1 - AGEING.0);

@@ -114,18 +114,6 @@ fn the_least_share_of_backlog_grows_while_a_storm_lasts_and_is_as_before_for_the
 }
 
 #[test]
-fn a_storm_that_lasts_uses_idle_cores_though_live_edits_are_late_and_leaves_a_part_of_them() {
-    let mut node = Node::new(1.0, 20 * MS);
-    let early = node.part(10, edits(Grant::All, 50));
-    node.part(20, edits(Grant::All, 50));
-    let late = node.part(10, edits(Grant::All, 50));
-    assert!(
-        early < 0.2 && (0.35..0.45).contains(&late),
-        "{early} {late}"
-    );
-}
-
-#[test]
 fn upkeep_keeps_to_its_least_share_while_backlog_waits_and_pays_for_a_long_piece() {
     let upkeep = |it: &mut Scheduler| {
         it.charge_edits(1_000);
