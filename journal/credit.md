@@ -57,6 +57,8 @@ We chose 5, which [did no harm at full size](classes.md#the-nodes). At 0, the re
 
 ## What is left
 
+[The next page](two-gates.md) measured the scheduler at full size, and charged repairs and proofs in full. The rest of this list stands.
+
 - **At full size it [showed no clear gain](half-network.md#the-journal-of-texts-and-then-the-scheduler).** The slow fall holds backlog back more than before, and the growing share lets in more after 10 s. Time each by itself on `worst-day`: `SLOWER_FALL` and `AGED_SHARES`.
 - **Only work on the workers' threads is charged.** Sockets, decoding, awaited handshakes and frames are not, and they are the largest part of a node. A relay's link could be charged for the time that reading it takes.
 - **Relays get no credit from the scheduler.** Their calls are bounded by the fixed lines of `upstream/calling.rs`, and their backlog by `relay/forward/line.rs` and the node's lobby, whose turns the scheduler grants. Live edits need no credit.

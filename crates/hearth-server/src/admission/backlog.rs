@@ -45,9 +45,6 @@ impl<'a> BacklogGate<'a> {
     pub(super) fn run(mut self) {
         let mut has_work = false;
         while let Some(mail) = self.gate.take_mail(has_work, None) {
-            for (sender, group, edit) in self.gate.courier.sleepers.drain(..) {
-                self.gate.admission.sleepers.add(&sender, group, edit);
-            }
             for ticket in mail.tickets {
                 if let Some(ticket) = self.lobby.enter(ticket) {
                     self.enqueue(ticket);
