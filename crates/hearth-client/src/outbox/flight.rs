@@ -403,6 +403,15 @@ impl Outbox {
             }
         }
 
+        if !flight.backlog && lane.is_behind() {
+            let awaited = answers.iter().filter_map(|(_, answer)| match answer {
+                Answer::Retry(retry) if retry.why == Wait::Waiting => retry.edit,
+                _ => None,
+            });
+            lane.hurry(&awaited.collect());
+            self.list((number, Kind::Withdrawal));
+            self.list((number, Kind::Hurried));
+        }
         self.cut_off = false;
         let mut previous = None;
         for &(id, answer) in &answers {

@@ -220,8 +220,7 @@ impl Lane {
         needs.is_firm() || hurried.has_any(&light) || old.has_any(&light)
     }
 
-    /// The queue for a new edit. A live one hurries the backlog up to the last edit that it waits for,
-    /// if that is not far. Runs in flight may be waiting for their turn, so their edits are sent again.
+    /// The queue for a new edit. A live one hurries what it waits for.
     pub(super) fn admit(&mut self, kind: Kind, after: Option<EditId>, needs: &Needs) -> Kind {
         let kind = match kind == Kind::Live && self.needs_backlog(needs) {
             true => Kind::Hurried,
@@ -229,6 +228,13 @@ impl Lane {
         };
         let mut awaited = needs.ids();
         awaited.extend(after.filter(|_| kind == Kind::Hurried));
+        self.hurry(&awaited);
+        kind
+    }
+
+    /// Sends the backlog as live up to the last of these edits, if that is not far. Runs in flight may be waiting
+    /// for their turn, so their edits are sent again.
+    pub(super) fn hurry(&mut self, awaited: &HashSet<EditId>) {
         let [withdrawals, .., hurried, old] = &mut self.queues;
         let reach = if awaited.is_empty() { 0 } else { HURRIED_EDITS };
         let mut near = old.edits.iter().take(reach);
@@ -257,7 +263,6 @@ impl Lane {
                 }
             }
         }
-        kind
     }
 
     /// Queues the newest moderation a second time, among the ordinary edits, and says in which queue.
@@ -291,8 +296,18 @@ impl Lane {
         queue.sendable()
     }
 
-    /// Makes ready what `order` held back, and what was parked behind an edit that it may now pass.
+    /// Makes ready what `order` held back, and what was parked behind an edit that it may now pass. A live edit may
+    /// have come to wait for the backlog since it was written, and then hurries that.
     pub(super) fn reconsider(&mut self, order: Option<&Order>) {
+        if let Some(order) = order.filter(|_| self.is_behind()) {
+            let queues = self.queues[..Kind::Backlog as usize].iter();
+            let live = queues.flat_map(Queue::open).filter(|it| !it.backlog);
+            let awaited = live.filter_map(|it| match order.gate(&it.draft.id)? {
+                Gate::Held(need) => Some(need),
+                Gate::Open | Gate::Unchained => None,
+            });
+            self.hurry(&awaited.collect());
+        }
         for queue in &mut self.queues {
             let is_free = |id| order.is_some_and(|it| it.is_moving(&id));
             let parked = queue.edits.iter_mut();
