@@ -52,7 +52,22 @@ After that comes the hot group's pace. Its 280,000 queued entries go only as fas
 
 We did not time these apart. On [a storm that fits four cores](experiments/credit/backlog.toml), the first four took commands from 59 edits to 189, and the nodes' CPU from 51 s to 48. The drain went from 12.4 s to 11.0.
 
-RESULTS
+| `worst-day`, p99 in ms | Saved: in the storm; after the kill | Visible: the same | Drain, s | The nodes' CPU, s |
+|---|---|---|---|---|
+| 3cb252dc, with another seed | 185; 165 | 290; 262 | 105 | 965 |
+| With a quicker load tool | 133; 140 | 271; 181 | 107 | 888 |
+| That, and the first seven changes | 113; 111 | 168; 146 | 81 | 869 |
+| All of them, and one beat | 101; 97 | 121; 116 | 87 | 707 |
+
+The second row was a trial of the tool, with settings of its own. In the last row, all but the hot group's backlog had ended after about 55 s. Half of the network drained in 64 s with all of these and one beat, against 79 to 82.
+
+On four shared cores, storms of 63,000, 120,000 and 237,000 edits drained at 8,000, 11,200 and 12,800 edits a second, and the slowest queued retraction was hidden 86 ms after its verdict. Larger storms were run only in the simulator.
+
+**Two mistakes of ours.** We first advised no sender to move while any of its backlog waited for a pace. That is nearly every sender, and a test hung.
+And with a first credit of 17, a relay took a node's ordinary credit for a sign of being served. Its line emptied into the lobbies within 20 s, so only 16 backlogs moved to the node that had come back.
+The run of 64 s had that fault. **Its cure has not been run at full size.**
+
+One live edit of that run took 44 s, [probably behind its own backlog](bugs/live-edit-held-for-backlog.md).
 
 ## What lost
 

@@ -30,6 +30,8 @@ const GROUP_KNOCKING: usize = 64;
 const GROUP_LINES: usize = 1024;
 /// A client counts as knocking for so long at most. One that reads nothing would never be seen to be served.
 const KNOCK: Duration = Duration::from_secs(10);
+/// A node with a full lobby gives about this much credit at most to those who wait there.
+const LOBBY_CREDIT: u32 = 64;
 /// Backlog that comes after a pause this long is a new one.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -148,7 +150,7 @@ impl Turn {
             flights = self.end_wait(Self::Knocking(Box::new(Knock {
                 _permits,
                 lobby: None,
-                credit,
+                credit: credit.max(LOBBY_CREDIT),
                 end,
             })));
         }
@@ -227,7 +229,7 @@ mod tests {
         assert!(others.filter(Turn::is_waiting).count() < 4);
         assert!(!come(&line, hot, SHORT_BACKLOG_EDITS).is_waiting());
 
-        storm[0].heard(false, 32);
+        storm[0].heard(false, 48);
         assert_eq!(let_on(&mut storm), GROUP_KNOCKING);
         storm[0].heard(true, 32);
         storm[1].heard(false, 96);
