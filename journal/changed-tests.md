@@ -59,6 +59,8 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 ## The pace of backlog
 
 - Two tests in `feed/pace.rs` follow [the new rule](shortcut.md#the-pace). A reader must now be 185 ms late to count in full by itself, where the test had 125, and one that is 12 ms late counts only through the median, which a new test covers.
+- The lengths of frames that two tests there expect follow the shorter frames, and the limits in `admission/pace.rs` the lower cap.
+- In the load tool, `a_busy_line_is_read_seldom_...` no longer covers the read before a client's deadline, which moved to `crowd/readiness.rs` and has a test there.
 
 ## The load tool's delays
 

@@ -35,8 +35,45 @@ The bare sender's gain of a tenth did not carry over.
 
 ## Frames and signatures
 
-A reader now checks the signatures of frames that arrive together as one batch. That was not timed by itself.
+A reader now checks the signatures of frames that arrive together as one batch. That was not timed by itself. With it, one run changed the frames' length every 3 s. The calm rows are means of four or five seconds, and the others of about seventeen.
+
+| Frames | Visible above saved in calm: p50, p99 | After the kill: p50, p99 | The timed readers' cores in calm |
+|---|---|---|---|
+| 11 ms, as before | 13.5, 21 | 20.6, 28 | 4.2 |
+| **7 ms** | 12.1, 15 | 15.9, 23 | 4.3 |
+| 5 ms | 10.8, 16 | 16.7, 35 | 4.5 |
+
+A busy node works in beats of 8 ms, so shorter frames have nothing to carry.
 
 ## The pace
 
 Backlog gave way when the mean of readers' lateness passed 1% of 75 ms, so jitter in a few held it at a third of its pace. It now gives way to the two things that backlog can cause: the median reader being late, and some being over 75 ms late.
+I expected that to free the drain, and by itself it did little, since the tool's crowd was then more than jittery.
+
+Lateness must also stand for three reviews of 50 ms. When a frame lacks a body for 30 ms, all 5,000 readers probe at once. A third of such probes were 30 to 50 ms late, probably from queueing at the relay, and each burst cut the pace.
+
+## All of it together
+
+Each row is one run of the worst day on 32 quiet cores, built without link-time optimisation, and includes those above it. **The rows also have that hour's changes to the nodes, and all but the first share a seed.** The second and third had a fifth of the history. Times are p99 in ms.
+
+| | Whose | Visible: calm, storm, after the kill | Saved: storm, after | Drain, s |
+|---|---|---|---|---|
+| 3cb252dc, with 11% of the nodes' time stolen in calm | | 143, 290, 262 | 185, 165 | 105 |
+| New delays; five placements in turn | The tool's | 87, 271, 181 | 133, 140 | 107 |
+| Seats for timed readers; the shortcut, batches and the median | Both | 81, 154, 161 | 141, 127 | 98 |
+| Punctual probes; frames of 7 ms; the nodes' one beat | Both | 85, 122, 139 | 99, 115 | 102 |
+| **Punctual also when starved, and 16 workers for the crowd; standing lateness; a cap of 17.5 million copies a second** | Both | 82, 143, 123 | 115, 95 | 63 |
+| Not kept: a cap of 20 million, and [starved workers change their core](experiments/shortcut/changing-cores.patch) | Both | 85, 162, 163 | 114, 126 | 73 |
+
+The cap had been 25 million. With lateness that must stand, 20 million overshot: the crowd's sockets filled, the relays' sends fell from 300,000 a second to under 200,000, and the pace then fell far. That run also lost 2.5% of the nodes' time in the storm, and its two changes were not tried apart.
+The lower cap slows a larger audience's drain in proportion, which was not measured, and on this machine it may be the tool's limit and not a relay's.
+
+The drain's gain was not divided between the tool and the product. By the probes' own figures most of it is the tool's. The product's measured part is the send: late in calm the relays made 420,000 to 440,000 sends a second, where they had made 320,000 to 390,000 in the second row.
+In the kept row, visible p99 was within 35 ms of saved p99 in all but one of 40 sampled seconds, so most of what is left of the miss is in saving.
+
+## What is left
+
+- In the storm's first ten seconds the tool's 13 cores are full, its crowd falls behind, and the pace falls to its least.
+- Two thirds of a send are the kernel's, and on loopback a quarter is the receiver's part.
+- A relay's other threads take a fifth of its cores, for probes, small groups and opening each frame twice.
+- A crowd on a plain link, or on TLS 1.2, has no shortcut.

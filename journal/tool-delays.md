@@ -43,9 +43,16 @@ The crowd now waited for cores, and its probes told the relays that they were la
 - A probe passed three waits for a core: the read before it, its making, and its writing. A tenth of the crowd's rounds ended over 38 ms late.
 - A client's time was set before it was given what had arrived. So a probe that was due left after the first frame, and not the last. With missing bodies, a third of all probes said 30 to 50 ms too much.
 
-A busy reader's clock now stands short of its deadline until its socket was read one delay ago, within 8 ms. If not, it reads again, for up to 300 ms. A thread of its own writes the probe on time.
+A reader's clock now stands short of its deadline until its socket was read one delay ago, within 8 ms. If not, it reads again, for up to 300 ms. A thread of its own writes the probe on time.
 So a probe may be put off, but it has its whole round trip, and says only what its client has checked. A relay that is late, or a socket that holds over 512 KiB, still shows.
 We turned down filling in a probe's number just as it is written, which is simpler, since the reader would then know of frames before their delay had passed.
+
+**The first version failed where it was needed.** It covered only busy lines, and a line counted as quiet once its worker had not read it for 100 ms. So a starved worker lost the cover, and also read four times as often. The drain stayed at 102 s.
+Now every line is covered, and a line stays busy until a read finds it empty. The crowd also has sixteen workers, so that each fits in what a timed reader leaves of a core. That costs half a core.
+
+## The host's own entries
+
+The tool's model still knows resets and not sequels. Every sequel follows a loss or a seal, which no workload has and the model does not know either. The outside checker has those.
 
 ## Connected servers
 
