@@ -35,15 +35,15 @@ pub(super) struct Shelved {
     seq: Seq,
     /// The shelf's count of losses before it was put there.
     losses: u64,
-    /// The first round of syncs that covers it.
-    round: u64,
+    /// The number of the first sync, of any shelf, that began after that.
+    sync: u64,
 }
 
 /// The shelved texts that have been gathered.
 #[derive(Default)]
 pub(super) struct Unsynced {
     texts: Vec<Shelved>,
-    next_round: u64,
+    next_sync: u64,
     /// How far each shelf's erasures have been gone through.
     erasures: HashMap<ShardId, Ticket>,
 }
@@ -62,15 +62,15 @@ impl Shelved {
             held,
             seq,
             losses,
-            round: 0,
+            sync: 0,
         }
     }
 }
 
 impl Unsynced {
     pub(super) fn gather(&mut self, waiting: &mut Waiting) {
-        let round = self.next_round;
-        (self.texts).extend(waiting.shelved.drain(..).map(|it| Shelved { round, ..it }));
+        let sync = self.next_sync;
+        (self.texts).extend(waiting.shelved.drain(..).map(|it| Shelved { sync, ..it }));
     }
 
     /// Takes out the texts that go.
@@ -85,21 +85,31 @@ impl Bodies {
         let mut unsynced = self.transit.unsynced.lock();
         unsynced.gather(&mut self.transit.lock());
         let shards = HashSet::from_iter(unsynced.texts.iter().map(|it| it.held.address.shard));
-        let round = unsynced.next_round;
-        unsynced.next_round += 1;
         drop(unsynced);
         count!("shelf_syncs", shards.len());
-        let mut synced = HashMap::default();
-        for ward in self.wards() {
-            let losses = ward.records.losses();
-            synced.extend((ward.records.persist(losses)?).then_some((ward.shard, losses)));
+        let (mut synced, mut released) = (HashMap::default(), Instant::now());
+        let mut wards = self.wards().into_iter().peekable();
+        while let Some(ward) = wards.next() {
+            let mut unsynced = self.transit.unsynced.lock();
+            unsynced.gather(&mut self.transit.lock());
+            let (sync, losses) = (unsynced.next_sync, ward.records.losses());
+            unsynced.next_sync += 1;
+            drop(unsynced);
+            let losses = ward.records.persist(losses)?.then_some(losses);
+            synced.insert(ward.shard, (sync, losses));
+            // On a slow disk, room must not wait for the end of the round.
+            if wards.peek().is_none() || released.elapsed() >= TEND_PERIOD {
+                let known = |it: &Shelved| match synced.get(&it.held.address.shard) {
+                    Some(&(sync, losses)) if it.sync <= sync => match losses == Some(it.losses) {
+                        true => Known::Synced,
+                        false => Known::Nothing,
+                    },
+                    _ => Known::Unsynced,
+                };
+                self.release(&mut self.transit.unsynced.lock(), known);
+                released = Instant::now();
+            }
         }
-        let known = |it: &Shelved| match it.round > round {
-            true => Known::Unsynced,
-            false if synced.get(&it.held.address.shard) == Some(&it.losses) => Known::Synced,
-            false => Known::Nothing,
-        };
-        self.release(&mut self.transit.unsynced.lock(), known);
         Ok((PAUSE_PER_SHELF * shards.len() as u32).clamp(TEND_PERIOD, LONGEST_PAUSE))
     }
 
