@@ -24,6 +24,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [own-folders](own-folders.md): A node's own folder, and what a recovery asks
 - [cache-follows-log](cache-follows-log.md): Finding and mending missing texts
 - [journal-of-texts](journal-of-texts.md): One journal of texts for each node
+- [cost-of-an-edit](cost-of-an-edit.md): What an edit costs in the store and the caches
 - [owed-texts](owed-texts.md): Owners keep offering a text until it is safe
 - [paid-texts](paid-texts.md): Telling owners unasked that their texts are safe
 - [fair-eviction](fair-eviction.md): What a full cache gives up
