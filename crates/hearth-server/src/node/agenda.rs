@@ -160,13 +160,13 @@ impl Agenda {
 }
 
 pub(super) fn is_live_command(work: &Work) -> bool {
-    live_index(&work.task).is_some()
+    command_of(&work.task).is_some_and(|(_, is_live)| is_live)
 }
 
-/// The index of a task that is a live command.
-pub(super) fn live_index(task: &Task) -> Option<u64> {
+/// The index of a task that is a command, and whether that is live.
+pub(super) fn command_of(task: &Task) -> Option<(u64, bool)> {
     let (index, command) = task.command()?;
-    Command::decode(command)?.live.then_some(index)
+    Some((index, Command::decode(command)?.live))
 }
 
 fn size_bytes(work: &Work) -> usize {

@@ -43,6 +43,8 @@ pub(super) struct Beat {
     leaders: Gathering<NodeId>,
     /// Each shard's last live command that the machine has yet to decide, and whether a write waits for that.
     undecided: HashMap<ShardId, (u64, bool)>,
+    /// The same for each shard's last command of backlog.
+    backlog_undecided: HashMap<ShardId, u64>,
     /// Whether a live command was decided since the last write began.
     has_live_vote: bool,
     last_live: Option<Instant>,
@@ -96,16 +98,31 @@ impl Beat {
         self.leaders.hear(leader, now);
     }
 
-    /// The machine has been given a live command.
-    pub(super) fn note_given(&mut self, shard: ShardId, index: u64, now: Instant) {
-        self.undecided.insert(shard, (index, true));
-        self.last_live = Some(now);
+    /// The machine has been given a command. The other shards do not wait for one that stands behind backlog.
+    pub(super) fn note_given(
+        &mut self,
+        shard: ShardId,
+        (index, is_live): (u64, bool),
+        now: Instant,
+    ) {
+        if is_live {
+            let is_next = !self.backlog_undecided.contains_key(&shard);
+            self.undecided.insert(shard, (index, is_next));
+            self.last_live = Some(now);
+        } else {
+            self.backlog_undecided.insert(shard, index);
+        }
     }
 
     /// It has decided a shard's commands up to `index`.
     pub(super) fn note_decided(&mut self, shard: ShardId, index: u64) {
+        let backlog = self.backlog_undecided.get(&shard).copied();
+        if backlog.is_some_and(|last| index >= last) {
+            self.backlog_undecided.remove(&shard);
+        }
         if let Some(&(last, _)) = self.undecided.get(&shard) {
-            self.has_live_vote = true;
+            // A vote for backlog alone is in no hurry.
+            self.has_live_vote |= backlog != Some(index);
             if index >= last {
                 self.undecided.remove(&shard);
             }
@@ -191,12 +208,26 @@ mod tests {
             assert_eq!(beat.round_due(tick, false), Some(at(ms)));
             beat.note_round(at(ms));
             beat.hear_leader(NodeId(1), at(ms));
-            beat.note_given(SHARD, ms, at(ms));
+            beat.note_given(SHARD, (ms, true), at(ms));
             assert_eq!(beat.write_due(tick, at(ms)), Some(at(ms + 500)));
             beat.note_decided(SHARD, ms);
             assert_eq!(beat.write_due(tick, at(ms)), Some(at(ms)));
             beat.note_write(true, at(ms));
         }
+    }
+
+    #[test]
+    fn a_write_does_not_wait_for_a_live_command_behind_backlog_but_its_vote_goes_at_once() {
+        let ((tick, at), mut beat) = (clock(), Beat::default());
+        beat.hear_leader(NodeId(1), at(100));
+        beat.note_given(SHARD, (1, false), at(100));
+        beat.note_given(SHARD, (2, true), at(100));
+        assert_eq!(beat.write_due(tick, at(100)), Some(at(100)));
+        beat.note_write(true, at(100));
+        beat.note_decided(SHARD, 1);
+        assert_eq!(beat.write_due(tick, at(200)), Some(at(1_600)));
+        beat.note_decided(SHARD, 2);
+        assert_eq!(beat.write_due(tick, at(300)), None);
     }
 
     #[test]
@@ -219,7 +250,7 @@ mod tests {
         beat.hear_gate(GATES[0], false, at(600));
         assert_eq!(beat.round_due(tick, true), Some(at(600)));
         assert_eq!(beat.write_due(tick, at(600)), None);
-        beat.note_given(SHARD, 1, at(500));
+        beat.note_given(SHARD, (1, true), at(500));
         beat.note_decided(SHARD, 1);
         beat.note_write(true, at(500));
         assert_eq!(beat.round_due(tick, true), Some(at(1_250)));

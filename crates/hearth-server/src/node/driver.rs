@@ -16,7 +16,7 @@ use hearth_store::wal;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
 
-use super::agenda::live_index;
+use super::agenda::command_of;
 use super::alarm::Alarm;
 use super::beat::Beat;
 use super::herald::Herald;
@@ -272,7 +272,7 @@ impl Driver {
         let (beat, mut may_write) = (&mut self.beat, !self.is_writing);
         let output = self.consensus.poll_with(now_ms, |tasks| {
             for (shard, task) in tasks {
-                live_index(task).inspect(|index| beat.note_given(*shard, *index, now));
+                command_of(task).inspect(|command| beat.note_given(*shard, *command, now));
             }
             may_write &= beat.write_due(tick, now).is_none_or(|at| at <= now);
             may_write
