@@ -101,3 +101,12 @@ A sealed private group now refuses its ordinary members, and [devices need vouch
 
 **`an_absent_members_stolen_device_reads_nothing`** failed in four runs of five on a crowded machine. It connected to a relay that had just started, and that relay rightly sent it away on hearing of the second epoch.
 The tests in `mirror.rs` now wait until a new relay's greeting names the host's epoch. No assertion changed.
+## Changed with deciding early
+
+These have not been reviewed yet. No limit, seed or workload was changed.
+
+| Test | Change |
+|---|---|
+| The simulator's oracle | A command that is decided early counts as applied when the machine is told of its commit. The oracle also fails if such a command is shown, or is followed by a committed task without a rewind. |
+| The simulator's nodes | Half of all starts hold a job for one step while a command is decided early, as a server does. So every seed has another timing than before. |
+| `Story::end` in `agreement.rs` | It is split in two, so that a story can end without a snapshot. The older stories still demand one. |

@@ -2,7 +2,6 @@
 //! from whichever gates, and one for each proposal of backlog.
 
 use hearth_client::count;
-use hearth_replica::NodeId;
 use hearth_replica::machine::Command;
 
 use super::driver::{Driver, Waiter};
@@ -41,7 +40,8 @@ impl Driver {
     /// Proposes all that waits, and says whether any of it was taken.
     pub(super) fn make_commands(&mut self) -> bool {
         let mut proposals = std::mem::take(&mut self.proposals);
-        put_in_order(&mut proposals);
+        // A gate sends only live runs or only backlog, so none of its proposals passes another.
+        proposals.sort_by_key(|(_, it)| (!it.live, it.shard));
         let (mut replies, mut draft, mut is_taken) = (Replies::default(), None::<Draft>, false);
         for (node, mut proposal) in proposals {
             let origin = Origin::of(node, &proposal);
@@ -104,17 +104,4 @@ impl Driver {
         self.waiters.insert(token, Waiter::Proposals(parts, grant));
         is_taken
     }
-}
-
-/// Brings each shard's proposals together, with the live ones first. None passes another of its own gate's.
-fn put_in_order(proposals: &mut [(NodeId, Proposal)]) {
-    let gate = |(node, it): &(NodeId, Proposal)| (*node, it.gate, it.shard);
-    let mut backlog = foldhash::HashMap::default();
-    for it in proposals.iter().filter(|it| !it.1.live) {
-        backlog.entry(gate(it)).or_insert(it.1.id);
-    }
-    let must_wait = |it: &(NodeId, Proposal)| {
-        !it.1.live || (backlog.get(&gate(it))).is_some_and(|first| *first < it.1.id)
-    };
-    proposals.sort_by_cached_key(|it| (must_wait(it), it.1.shard));
 }
