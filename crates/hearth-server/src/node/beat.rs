@@ -140,10 +140,9 @@ impl Beat {
         let spaced = (self.last_round.filter(|_| is_under_way)).map(|at| at + tick.length / 2);
         let live = (self.gates.due(tick, GATES_PART)).map(|at| at.max(spaced.unwrap_or(at)));
         live.or_else(|| {
-            let (came, part) = (self.backlog?, tick.part_of(self.backlog?, GATES_PART));
+            let came = self.backlog?;
             Some(match self.is_on(tick, came) {
-                true if part < came => part + tick.length,
-                true => part,
+                true => tick.next_part(came, GATES_PART),
                 false => came,
             })
         })
