@@ -146,7 +146,7 @@ impl Machine {
         // A copy that is damaged too is reopened only once it is mended.
         if replica.shard.damage().is_none() {
             replica.retire();
-            replica.is_mended = true;
+            (replica.is_mended, replica.is_rewinding) = (true, true);
         }
         drop(replica);
         self.reopen(worker, id)
@@ -159,7 +159,11 @@ impl Machine {
         id: ShardId,
         new: impl FnOnce(&Shard) -> Result<Shard, Error>,
     ) -> Result<(), Error> {
-        self.listener.before_replace(id)?;
+        let is_rewinding = std::mem::take(&mut self.replica(id).lock().is_rewinding);
+        match is_rewinding {
+            true => self.listener.rewinding(id),
+            false => self.listener.before_replace(id)?,
+        }
         let new = Replica::new(id, new(&self.shard(id))?);
         // The old copy is gone, so no error here can be waited out.
         new.shard
@@ -173,7 +177,10 @@ impl Machine {
         for flush in worker.flushes.remove(&id).unwrap_or_default() {
             self.release(flush);
         }
-        self.listener.replaced(id);
+        match is_rewinding {
+            true => self.listener.rewinding(id),
+            false => self.listener.replaced(id),
+        }
         Ok(())
     }
 

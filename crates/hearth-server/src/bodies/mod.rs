@@ -374,6 +374,18 @@ impl Observer for Bodies {
         self.give_up(&*self.open_ward(shard)?)
     }
 
+    fn rewinding(&self, shard: ShardId) {
+        self.caught_up.remove(shard);
+        match self.open_ward(shard) {
+            Ok(ward) => {
+                // A body on its way in may have been checked against the old state.
+                ward.void_tickets();
+                ward.marks.lock().rewind();
+            }
+            Err(error) => self.fail(error),
+        }
+    }
+
     fn replaced(&self, shard: ShardId) {
         self.before_replace(shard)
             .unwrap_or_else(|error| self.fail(error));

@@ -108,6 +108,10 @@ impl Listener for Herald {
         self.announce(|observer| observer.checkpointed(shard, checkpointed));
     }
 
+    fn rewinding(&self, shard: ShardId) {
+        self.announce(|observer| observer.rewinding(shard));
+    }
+
     fn replaced(&self, shard: ShardId) {
         self.announce(|observer| observer.replaced(shard));
     }

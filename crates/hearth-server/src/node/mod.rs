@@ -115,6 +115,10 @@ pub trait Observer: Send + Sync {
     }
     /// The shard's state was erased or replaced.
     fn replaced(&self, shard: ShardId) {}
+    /// In place of those, before and after the state goes back to its checkpoint, to have the same entries again.
+    fn rewinding(&self, shard: ShardId) {
+        self.replaced(shard);
+    }
 }
 
 /// How the node's replicas stand.
