@@ -110,3 +110,4 @@ These have not been reviewed yet. No limit, seed or workload was changed.
 | The simulator's oracle | A command that is decided early counts as applied when the machine is told of its commit. The oracle also fails if such a command is shown, or is followed by a committed task without a rewind. |
 | The simulator's nodes | Half of all starts hold a job for one step while a command is decided early, as a server does. So every seed has another timing than before. |
 | `Story::end` in `agreement.rs` | It is split in two, so that a story can end without a snapshot. The older stories still demand one. |
+| The end of those stories | It also waits until every replica *shows* all that it has applied. Seed 14 of the new story read its first node while that still hid wrong results, and took the shorter log for a loss. |

@@ -30,6 +30,14 @@ fn overlook(bytes: &Bytes) -> Bytes {
     Command::encode(command.admission.stamp, u16::MAX, true, runs)
 }
 
+/// A replica that has applied every command may yet be found to have decided the last ones wrongly.
+fn all_show_all(cluster: &Cluster<Server>) -> bool {
+    cluster.ids().into_iter().all(|id| {
+        let horizon = cluster.view(id).unwrap().horizon(SHARD);
+        horizon.is_some_and(|it| it.applied >= cluster.applied(id, SHARD))
+    })
+}
+
 struct Story {
     cluster: Cluster<Server>,
     edits: Edits,
@@ -131,7 +139,7 @@ impl Story {
     fn settle(mut self) -> Summary {
         self.cluster.wait_until("all agree", |cluster| {
             self.edits.step(cluster, false);
-            self.edits.is_done(cluster) && cluster.has_converged()
+            self.edits.is_done(cluster) && cluster.has_converged() && all_show_all(cluster)
         });
         let machine = &self.cluster.machine_of(A).unwrap().machine;
         for (&(group, seq), root) in &self.served {
@@ -423,8 +431,13 @@ fn change_leaders_over_decided_commands(seed: u64) -> Summary {
 
 #[test]
 fn one_log_is_served_while_leaders_change_over_decided_commands_and_a_replica_decides_wrongly() {
-    let count = std::env::var("HEARTH_SEEDS").map_or(6, |it| it.parse().unwrap());
-    let runs = Vec::from_iter((0..count).map(|seed| {
+    // In seed 14 the odd replica is still wrong when the faults end. `HEARTH_SEEDS=A..B` tries others.
+    let range = std::env::var("HEARTH_SEEDS").ok();
+    let seeds = match range.as_ref().and_then(|it| it.split_once("..")) {
+        Some((first, end)) => Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()),
+        None => Vec::from_iter((0..6).chain([14])),
+    };
+    let runs = Vec::from_iter(seeds.into_iter().map(|seed| {
         std::panic::catch_unwind(|| change_leaders_over_decided_commands(seed))
             .unwrap_or_else(|_| panic!("seed {seed} failed"))
     }));
