@@ -14,3 +14,5 @@ Three nodes, two relays and 20 readers shared two cores of a busy machine, with 
 | Bodies that never came | 66,029, and 62,036 in an earlier run | 0; 0 |
 | The nodes' CPU time, s | 84 | 29; 25 |
 | Visible p99, s | Never | 20.9; 18.6 |
+
+One run before the fix, with only 10 s to settle, also reported a broken promise, and its line was not kept. It ended with 105 of the edits missing from the log, so we take it for the promise of a verdict. No other run reported one.
