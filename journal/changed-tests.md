@@ -74,6 +74,7 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 
 - **`only_a_leader_that_gives_no_sign_of_work_is_said_to_have_no_majority`** demanded [the wrong answer](bugs/slow-shard-said-no-majority.md). Its successor demands `busy` of a silent shard, and `no_majority` in two cases that the old one lacked.
 - **`overdue_backlog_still_fills_its_shard`** no longer has a live batch, and **the lobby's test of a sender who writes live** calls `attend` itself. Neither part sees live runs any more.
+- **The test of a relay's line** now gives a waiting client a credit of 48, and not 32. It must still keep its place, which is stricter.
 
 ## Readers after a loss
 
