@@ -49,6 +49,19 @@ These are of `worst-day` with one seed, and with the new gates in both. The seco
 
 Another run of nearly the same build had 5.0 cores, and 85, 122 and 139 ms.
 
+## Backlog that rides: no gain shown
+
+Backlog's gate sends between beats, in packets of its own. We [let a little of it wait](experiments/beat/) for the live gate's next packet. These are one run each of `half-on-two-cores`, with one seed and under 3% stolen.
+
+| | Without | With |
+|---|---|---|
+| Packets between nodes a second: with a trickle of backlog; with only live edits | 5,421; 3,107 | 4,919; 3,625 |
+| The nodes' cores in calm | 3.00 | 2.84 |
+| Verdicts a second in the storm's first 20 s | 25,200 | 22,900 |
+| The storm drained, s | 63.7 | 67.7 |
+
+The second run also stopped holding a write for a live command that stands behind its shard's backlog. That was kept, and was not measured by itself.
+
 ## Wrong guesses
 
 - **We expected the beat alone to remove most of the cost, and it removed none.** On full cores the threads already waited about a tick for their turn, and so batched by themselves. What is saved at 4 ms is spent on more rounds. The gain came with ticks of 8 ms, and one round is what makes those affordable.
@@ -83,6 +96,13 @@ A start takes a vote as proof of a commit only if it was cast for a committed co
 **What is weaker.** A majority used to have the commit of each saved edit on disk, as a by-product of its vote. Now it has the item and the vote, and learns of the commit with its next write, at most a heartbeat later, as in plain Raft.
 That matters only if a majority of disks is lost or rolled back in that moment: the survivor then cannot tell its last item from an uncommitted one.
 
+## How it was tested
+
+- The simulator's oracle fails if an early command is shown, or is built on after it was replaced. 1,500 seeds of `commands`, 500 of `grown` and 200 of `edits` passed, with 116 rewinds between them.
+- Those seeds rewind seldom, so one story cuts off the leader twelve times while one replica decides wrongly and others restart. Seeds 0 to 389 passed. Seed 14 first failed by [a fault of the story's](changed-tests.md#changed-with-deciding-early).
+- Without the third point of C, `one_that_crashes_before_it_hears_of_a_commit_is_bound_by_its_early_vote` serves two logs.
+- On real processes, a leader that was frozen three times under load rewound four shards, and every promise held.
+
 ## Designs that lost on paper
 
 | Design | Why not |
@@ -98,5 +118,6 @@ That matters only if a majority of disks is lost or rolled back in that moment: 
 - **The target of a third of the CPU is not met.** Consensus, its log and the journal take about half of what they did. Sockets, applying and gates are now three quarters of a calm node.
 - **A revision waits for two ticks,** one for its text and one for its command. Revisions are 6% of the hot group, so they set its p99. Sending their texts as they arrive would take a tick off, for more syncs of the journal.
 - **Each confirmed read is a round of its own shard,** and there are 800 to 2,700 a second. An append's acknowledgments could confirm them.
+- **The share of cores at which ticks double is a guess.** `hot-group` was not run. Its nodes may count as crowded, and its edits would then wait longer than they need to.
 - A job still has two syncs, for [the mark](bugs/last-frame-flip.md).
-- The slowest edit across the kill took 335 to 459 ms in the last six runs of `worst-day`. We changed nothing for it, and did not trace it. The survivors make 4,400 handshakes in that second.
+- The slowest edit across the kill took 335 to 459 ms in the last six runs of `worst-day` that we read. We changed nothing for it, and did not trace it. The survivors make 4,400 handshakes in that second.

@@ -102,6 +102,7 @@ A sealed private group now refuses its ordinary members, and [devices need vouch
 
 **`an_absent_members_stolen_device_reads_nothing`** failed in four runs of five on a crowded machine. It connected to a relay that had just started, and that relay rightly sent it away on hearing of the second epoch.
 The tests in `mirror.rs` now wait until a new relay's greeting names the host's epoch. No assertion changed.
+
 ## Changed with deciding early
 
 These have not been reviewed yet. No limit, seed or workload was changed.

@@ -26,6 +26,8 @@ to one group. One build's CPU time varied by a tenth, and its p99 from 11 to 170
 
 ## What we chose
 
+[One beat](beat.md) has since replaced the leader's wait and the lengths of the ticks.
+
 - **Gates send on ticks of the wall clock,** so that all nodes' runs reach the leader together. Answers never wait. Clocks that disagree cost more commits and no more delay.
 - **The leader holds proposals for the first 15% of a tick.** Without that, the first proposal starts a sync and the others need a second one. It took the log thread's wake-ups from 10,100 a second to 7,200.
   With ticks of 2 ms it gained nothing on this machine, presumably because 0.3 ms was too short for gates that waited for a core. Tokio's timers are exact only to a millisecond, so this needs a `timerfd`.

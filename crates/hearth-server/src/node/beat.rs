@@ -140,9 +140,10 @@ impl Beat {
         let spaced = (self.last_round.filter(|_| is_under_way)).map(|at| at + tick.length / 2);
         let live = (self.gates.due(tick, GATES_PART)).map(|at| at.max(spaced.unwrap_or(at)));
         live.or_else(|| {
-            let came = self.backlog?;
+            let (came, part) = (self.backlog?, tick.part_of(self.backlog?, GATES_PART));
             Some(match self.is_on(tick, came) {
-                true => tick.next_part(came, GATES_PART),
+                true if part < came => part + tick.length,
+                true => part,
                 false => came,
             })
         })

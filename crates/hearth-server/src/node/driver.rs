@@ -20,7 +20,7 @@ use super::agenda::command_of;
 use super::alarm::Alarm;
 use super::beat::Beat;
 use super::herald::Herald;
-use super::pressure::{Crowding, GATES_PART, Tick};
+use super::pressure::{Crowding, Tick};
 use super::proposal::{Origin, Proposal, Proposals, Replies, Succession};
 use super::strangers::{Grant, Strangers};
 use super::{Lane, Node, Status, clock, peers};
@@ -251,7 +251,8 @@ impl Driver {
         hearth_client::count!("consensus_polls");
         self.read_clocks();
         self.crowding.look(now, &self.node.pressure);
-        self.take_reads(self.beat.is_on(tick, now));
+        let will_return = self.beat.is_on(tick, now);
+        self.take_reads(will_return);
         if self.round_due(tick).is_some_and(|at| at <= now) {
             self.beat.note_round(now);
             if self.make_commands() {
@@ -293,6 +294,9 @@ impl Driver {
             self.jobs.send(job).ok();
         }
         self.send(output.packets, tick, now)?;
+        if will_return {
+            self.flush_at.get_or_insert(now + tick.length);
+        }
         // Routes go first, so that reads of a shard stop before its state is discarded.
         self.announce(output.events);
         self.hand_out(output.tasks);
@@ -319,6 +323,7 @@ impl Driver {
     ) -> anyhow::Result<()> {
         let (peers, is_on) = (&self.node.peers, self.beat.is_on(tick, now));
         let will_ack = is_on && (self.is_writing || self.beat.has_items());
+        let mut has_riders = will_ack;
         for (peer, packet) in packets {
             let label = peers::label(PACKET, self.crowding.is_crowded.into(), packet.size_bytes());
             let (parcel, rides) = (
@@ -326,16 +331,14 @@ impl Driver {
                 is_on && packet.can_wait(),
             );
             peers.queue(peer, Lane::Quick, parcel.into(), rides).ok();
+            has_riders |= rides;
         }
-        let has_acked = peers.offer_rides(will_ack) && !will_ack;
-        let has_ended = peers.note_beating(is_on) && !is_on;
-        if has_acked || has_ended || self.flush_at.is_some_and(|at| at <= now) {
+        if peers.offer_rides(will_ack) && !will_ack || self.flush_at.is_some_and(|at| at <= now) {
             peers.flush();
             self.flush_at = None;
         }
-        if is_on {
-            // By then a gate has nearly always taken them along.
-            (self.flush_at).get_or_insert(tick.next_part(now, GATES_PART));
+        if has_riders {
+            self.flush_at.get_or_insert(now + tick.length);
         }
         Ok(())
     }

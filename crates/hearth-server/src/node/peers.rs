@@ -28,8 +28,6 @@ const REPLY_WAIT: Duration = Duration::from_secs(10);
 const QUIET_PERIOD: Duration = Duration::from_millis(50);
 /// A node that is doubted is near within this time.
 const NEARING: Duration = Duration::from_millis(200);
-/// More backlog than this leaves between two beats, so that no live run waits while it is read.
-const RIDING_BYTES: usize = 16 << 10;
 /// The name of all replies.
 const REPLY: &str = "";
 
@@ -80,8 +78,6 @@ pub struct Peers {
     doubted: Mutex<BTreeSet<NodeId>>,
     /// Whether consensus is about to send to its peers, and will then flush every link.
     has_rides: AtomicBool,
-    /// Whether it will flush them within a tick at least.
-    is_beating: AtomicBool,
 }
 
 thread_local! {
@@ -90,19 +86,12 @@ thread_local! {
 }
 
 /// While it lasts, what its thread sends on quick links is kept back, to leave in one packet for each node.
-pub(crate) struct Cork<'a> {
-    peers: &'a Peers,
-    can_wait: bool,
-    thread: std::marker::PhantomData<*const ()>,
-}
+pub(crate) struct Cork<'a>(&'a Peers, std::marker::PhantomData<*const ()>);
 
 impl Drop for Cork<'_> {
     fn drop(&mut self) {
         IS_CORKED.set(false);
-        let rides = self.can_wait && self.peers.is_beating.load(Ordering::SeqCst);
-        let outlets = self.peers.outlets.read();
-        let due = (outlets.values()).filter(|it| !rides || it.queued_bytes() > RIDING_BYTES);
-        due.for_each(|it| it.flush());
+        self.0.flush();
     }
 }
 
@@ -119,7 +108,6 @@ impl Peers {
             nearness: Default::default(),
             doubted: Default::default(),
             has_rides: false.into(),
-            is_beating: false.into(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -241,19 +229,9 @@ impl Peers {
         self.outlets.read().values().for_each(|it| it.flush());
     }
 
-    /// Says whether consensus will flush within a tick, and gives what it said last. It must flush after a `true`.
-    pub(super) fn note_beating(&self, is_beating: bool) -> bool {
-        self.is_beating.swap(is_beating, Ordering::SeqCst)
-    }
-
-    /// What is sent under a cork that `can_wait` leaves with the next beat, if it is little.
-    pub(crate) fn cork(&self, can_wait: bool) -> Cork<'_> {
+    pub(crate) fn cork(&self) -> Cork<'_> {
         IS_CORKED.set(true);
-        Cork {
-            peers: self,
-            can_wait,
-            thread: std::marker::PhantomData,
-        }
+        Cork(self, std::marker::PhantomData)
     }
 
     /// Queues one encoding of a message for each of `nodes` that can be reached.

@@ -113,12 +113,6 @@ pub(super) struct Tick {
 }
 
 impl Tick {
-    /// When this `part` of a tick has next gone by, after an earlier `time`.
-    pub(super) fn next_part(self, time: Instant, part: f32) -> Instant {
-        let at = self.part_of(time, part);
-        if at < time { at + self.length } else { at }
-    }
-
     /// When this `part` has gone by, of the tick in which an earlier `time` fell.
     pub(super) fn part_of(self, time: Instant, part: f32) -> Instant {
         let left_ns = self.next.saturating_duration_since(time).as_nanos() % self.length.as_nanos();
