@@ -5,3 +5,4 @@
 Our own machine is busy with builds, and the main job needs 32 quiet cores, so each run here borrowed one machine of that size and gave it back. Each question was written before its run.
 
 1. At `3cb252dc`, where do nodes, relays and the tool spend their time on the worst day, and on half of the network? Who finishes last, and why?
+2. The same with the programs' symbols, which the linker had dropped. And with a timer at each stage: where do live edits wait for seconds early in the storm, and what sets the rate of draining?
