@@ -8,3 +8,4 @@ Our own machine is busy with builds, and the main job needs 32 quiet cores, so e
 2. The same with the programs' symbols, which the linker had dropped. And with a timer at each stage: where do live edits wait for seconds early in the storm, and what sets the rate of draining?
 3. What does each first draft gain by itself: the beat, waking a relay's polls at a pace, a gate each for live edits and backlog, and the placing of the tool's workers? Where does backlog's time go?
 4. What do these gain, each by itself: the relay's shortcut for sends, beats of 8 ms, backlog that buys idle cores sooner, and one poll in each pass of a relay?
+5. With the beat landed: what do the worst day, half of the network, `hot-group` and `cost-storm` now wait for?
