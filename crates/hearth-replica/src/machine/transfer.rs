@@ -128,7 +128,14 @@ impl Machine {
     pub(super) fn reopen(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
         let is_mended = std::mem::take(&mut self.replica(id).lock().is_mended);
         let lacking = self.replica(id).lock().lacking.clone();
-        let reopen = |old: &Shard| self.store.reopen(old).inspect(Shard::hide_stored);
+        let is_rewinding = self.replica(id).lock().is_rewinding;
+        let reopen = |old: &Shard| {
+            let new = self.store.reopen(old).inspect(Shard::hide_stored)?;
+            if is_rewinding {
+                new.hide_until_level_with(old);
+            }
+            Ok(new)
+        };
         let reopened = is_mended.then(|| self.replace(worker, id, reopen));
         let index = match reopened {
             Some(Ok(())) => Some(self.shard(id).head().index),

@@ -400,6 +400,69 @@ fn replicas_whose_decided_commands_are_replaced_replay_the_log_and_need_no_snaps
     }
 }
 
+/// The leader A is cut off over commands that it has decided, and has just heard from the next leader.
+fn as_a_deposed_leader_returns(seed: u64) -> Story {
+    let mut story = after_a_checkpoint(3, 8_000, seed);
+    story.pass(1_000);
+    // Each try that brings A no command is too short to cost it the lead.
+    loop {
+        let last_index = story.status(A).last_index;
+        story.cluster.isolate(A);
+        story.pass(40);
+        if story.status(A).last_index > last_index {
+            break;
+        }
+        story.cluster.mend_cuts();
+        story.pass(100);
+    }
+    story.until("the others go on", |it| {
+        it.status(C).term > it.status(A).term
+            && it.status(C).commit_index > it.status(A).commit_index + 3
+    });
+    story.cluster.mend_cuts();
+    story
+}
+
+/// The number of entries that A's machine lets anyone read, unless it refuses.
+fn readable_on_a(story: &Story) -> Option<Seq> {
+    let machine = &story.cluster.machine_of(A).unwrap().machine;
+    let groups = story.cluster.view(A).unwrap().catalog().groups().keys();
+    (groups.map(|it| machine.group(SHARD, *it).ok()?.head().ok())).sum()
+}
+
+#[test]
+fn a_machine_that_replays_after_a_replaced_command_shows_no_less_than_before() {
+    for seed in 1..=4 {
+        let mut story = as_a_deposed_leader_returns(seed);
+        let before = readable_on_a(&story).unwrap();
+        for _ in 0..2_000 {
+            story.pass(1);
+            let now = readable_on_a(&story);
+            assert!(
+                now.is_none_or(|it| it >= before),
+                "it showed {before} entries, and then {now:?}"
+            );
+        }
+        assert_eq!(story.settle().rewinds, 1);
+    }
+}
+
+#[test]
+fn a_replica_that_is_cut_off_again_as_it_replays_goes_on_answering_from_what_it_had_shown() {
+    for seed in 1..=4 {
+        let mut story = as_a_deposed_leader_returns(seed);
+        let before = readable_on_a(&story);
+        story.until_it_stops_answering(A);
+        story.cluster.isolate(A);
+        story.until("it answers alone", |it| {
+            it.cluster.view(A).unwrap().route(SHARD).answers
+        });
+        assert!(readable_on_a(&story) >= before);
+        story.cluster.heal();
+        assert!(story.settle().rewinds > 0);
+    }
+}
+
 /// Leaders are cut off and replicas restarted, while one replica at a time decides wrongly.
 fn change_leaders_over_decided_commands(seed: u64) -> Summary {
     let mut rng = StdRng::seed_from_u64(seed);

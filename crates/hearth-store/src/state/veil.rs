@@ -172,10 +172,17 @@ impl Shard {
         live.veil.unchecked = live.head.index;
     }
 
+    /// Keeps it closed until it shows as much as `old` did, so that no reader sees the state go back.
+    pub fn hide_until_level_with(&self, old: &Self) {
+        let shown = old.live.lock().veil.agreed;
+        let veil = &mut self.live.lock().veil;
+        veil.unchecked = veil.unchecked.max(shown);
+    }
+
     /// Hides the runs that are admitted from now on, as those of the command at `index`.
     pub fn hide_command(&self, index: u64) {
         let veil = &mut self.live.lock().veil;
-        (veil.command, veil.committed) = (Some(index), index);
+        (veil.command, veil.committed) = (Some(index), veil.committed.max(index));
     }
 
     /// The same for one that is not yet committed, which even [unagreed](Self::unagreed_group) readers do not see.
