@@ -109,6 +109,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [lost-waits](lost-waits.md): Waiting for lost edits
 - [seal](seal.md): Sealing a group after a loss
 - [vouching](vouching.md): Who reads a private group after a loss
+- [checking-vouches-and-search](checking-vouches-and-search.md): An outside trial of vouching, relays' passes, search and backups
 - [refill](refill.md): Getting texts back after a disaster
 - [lasting-orders](lasting-orders.md): Purges and suspensions that outlast a disaster
 - [upgrades](upgrades.md): Hosts and members on different releases

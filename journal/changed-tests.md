@@ -78,7 +78,7 @@ Each failed once in a run of the whole suite, and neither was reproduced, so bot
 
 ## Readers after a loss
 
-A sealed private group now refuses its ordinary members, and [devices need vouching](vouching.md). Nobody but their author has reviewed these changes yet.
+A sealed private group now refuses its ordinary members, and [devices need vouching](vouching.md).
 
 | Test | Change |
 |---|---|
@@ -92,6 +92,16 @@ A sealed private group now refuses its ordinary members, and [devices need vouch
 | The server tests' `end_seal`, and the outside checker | They also waive devices. The checker demands that no device reads before that, and reads a sealed group's state with a relay's credentials. |
 | The checker's `aftermath` | Seeds 1 and 4 failed `views`: a member had moved to a device with no root key, which is now told to ask for the phrase. At the end such a device is given it, once, and only if it asks and the device with the root key is revoked or away. The checks, seeds and limits are the same. |
 | The stories `mover-stops-witnessing` and `removal-withholds-later-files` | Their newcomer joins by an invite that is made after the loss. They are in `known-issues/stories/kept`, and are otherwise the same. |
+
+A reviewer who wrote none of them has read these changes, and run the two stories. They are as strict as before, given the new rule, but for these:
+
+| Test | What was lost |
+|---|---|
+| `a_member_whose_ban_only_the_absent_owner_knows_of_is_given_no_text` | Its step with a peer says less, since a refused server has no view in which to show a text. `a_carried_post_does_not_return_ahead_of_a_ban_that_its_author_never_saw` still has a banned reader with a view. |
+| `whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived`, `a_group_is_private_while_its_seal_lists_a_lost_change_to_private` | The new seal stops every reader, so they no longer show that the listing alone ends a feed. They still show that it keeps those readers out afterwards. |
+| The outside checker's `privacy` | It excuses any refusal while a group is sealed, even of the owner's root key, and no root key vouches in its runs. Only the Rust tests and `aftermath` would see an honest member shut out. |
+
+The change to `aftermath` is sound. A view that is still refused after one phrase, or while a device with the root key is back, fails `views` as before. The reviewer did not run it.
 
 ## Search has an index
 

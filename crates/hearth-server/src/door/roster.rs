@@ -5,13 +5,14 @@
 //! Safety: entries are noted from before the members are fetched, and of two rows the later `since` wins. So each
 //! row is as of the feed's head or later. A relay does not know which keys the group has barred. It therefore
 //! judges nobody who has revoked any key, and nobody in a sealed group. Within an epoch a device that is vouched
-//! for stays so, and one that the roster has missed goes to a node.
+//! for stays so, and one that the roster has missed goes to a node. A seal may show that nobody was trusted after
+//! all, so the members are fetched again after one.
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::page::SealStep;
 use hearth_core::wire::Pass;
 use hearth_core::wire::call::{MemberView, Members};
-use hearth_core::{Did, Effect, Entry, MemberNo, PublicKey, Standing, limits};
+use hearth_core::{Did, Effect, Entry, MemberNo, PublicKey, Seq, Standing, limits};
 
 use super::{Admitted, Exclusions, access};
 use crate::node::RevokedList;
@@ -29,9 +30,23 @@ pub(crate) struct Roster {
     vouched: HashMap<Did, Option<Vec<PublicKey>>>,
     /// Whether a noted entry has waived that for everyone.
     is_waived: bool,
+    /// The entry as of which all the members have been fetched.
+    fetched: Option<Seq>,
+    /// The last noted entry by which a seal waits.
+    sealed: Seq,
 }
 
 impl Roster {
+    /// Whether all the members have been fetched, since the last seal.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.fetched >= Some(self.sealed)
+    }
+
+    /// Every row has been [learnt](Self::learn), as of entry `seq` or later.
+    pub(crate) fn finish(&mut self, seq: Seq) {
+        self.fetched = self.fetched.max(Some(seq));
+    }
+
     /// Takes rows that a node has confirmed.
     pub(crate) fn learn(&mut self, found: Members) {
         self.wary_since = self.wary_since.max(found.lost);
@@ -91,6 +106,10 @@ impl Roster {
             _ => {}
         }
         match entry.seal_step() {
+            Some(SealStep::Waits { .. }) => {
+                (self.sealed, self.is_waived) = (entry.seq, false);
+                self.vouched.clear();
+            }
             // One for an earlier epoch may be from before the loss.
             Some(SealStep::Vouched { epoch: of, devices })
                 if self.wary_since.is_some_and(|it| *of >= it) =>
@@ -115,7 +134,7 @@ impl Roster {
         let (did, seal) = (&pass.author, exclusions.seal());
         let row = self.members.get(did)?;
         let can_judge = seal.is_none() && !self.revokers.contains(did) && !revoked.has_any_of(did);
-        (can_judge && row.standing == Standing::Active).then_some(())?;
+        (self.is_whole() && can_judge && row.standing == Standing::Active).then_some(())?;
         let vouched = self
             .vouched
             .get(did)

@@ -413,6 +413,42 @@ async fn an_absent_members_stolen_device_reads_nothing() {
     it.assert_reads(&stolen, seq).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_device_reads_nothing_at_a_relay_that_took_its_group_for_a_new_one() {
+    let (mut cluster, _, owner, _) = founded(1).await;
+    lose_entries(&mut cluster, &owner).await;
+    // As a lost founding that has come back with no proof.
+    let mut writer = cluster.connect(1).await;
+    let group = writer.found(&owner).await;
+    writer.close(&owner, group).await;
+    let stolen = writer.join(group).await;
+    let (post, seq) = writer.post(&owner, group, b"secret").await;
+    let mut it = Mirrored::of(cluster, writer, owner.by_root_key(), group).await;
+    it.assert_reads(&stolen, seq).await;
+
+    // A closing from before the loss shows that the group is older.
+    let word = Closings {
+        v: FORMAT_VERSION,
+        group: group.id,
+        epoch: 1,
+        closings: vec![NamedClosing {
+            id: EditId(rand::random()),
+            closes: Closes::Door {},
+        }],
+    };
+    let waivers = [
+        Waiver::Member(owner.device.author),
+        Waiver::Closing(word.closings[0].id),
+    ];
+    let serial = it.writer.hello.warrant.as_ref().unwrap().serial;
+    let closings = Signed::new(&word, &key_with_serial(&it.cluster, serial)).into();
+    (it.writer.act(&it.owner, group, Action::Recall { closings })).await;
+    let seq = waive(&it.cluster, group, waivers.into_iter().collect()).await;
+    it.until_relays_reach(seq).await;
+    it.assert_reads(&it.owner, seq).await;
+    it.assert_awaits(&stolen, post, Awaits::Vouch).await;
+}
+
 #[tokio::test]
 async fn without_a_majority_a_relay_lets_in_no_member_whom_it_has_mirrored() {
     let (mut it, member) = (Mirrored::start(3, true).await, Member::new());
