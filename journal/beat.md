@@ -118,6 +118,7 @@ That matters only if a majority of disks is lost or rolled back in that moment: 
 - **The target of a third of the CPU is not met.** Consensus, its log and the journal take about half of what they did. Sockets, applying and gates are now three quarters of a calm node.
 - **A revision waits for two ticks,** one for its text and one for its command. Revisions are 6% of the hot group, so they set its p99. Sending their texts as they arrive would take a tick off, for more syncs of the journal.
 - **Each confirmed read is a round of its own shard,** and there are 800 to 2,700 a second. An append's acknowledgments could confirm them.
-- **The share of cores at which ticks double is a guess.** `hot-group` was not run. Its nodes may count as crowded, and its edits would then wait longer than they need to.
+- **The share of cores at which ticks double is a guess.** In one run of `hot-group` the nodes used 3.7 of six cores, mostly to send to readers, and so had ticks of 8 ms.
+  Saved took 10.7 ms at the median and 21.7 at p99, against a limit of 10, and visible 27.1 at p99. That is no better than [with two rounds](bugs/second-vote-after-crash.md). It has not been run with ticks of 4 ms.
 - A job still has two syncs, for [the mark](bugs/last-frame-flip.md).
 - The slowest edit across the kill took 335 to 459 ms in the last six runs of `worst-day` that we read. We changed nothing for it, and did not trace it. The survivors make 4,400 handshakes in that second.
