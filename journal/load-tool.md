@@ -91,3 +91,32 @@ personal server does, so its verdicts come with [attestations](../docs/protocol/
 
 In a group with 4,000 edits a second, allow about 3 cores for a crowd of 5,000, and 3.5 for 200 sampled readers. The sampled ones check a signature for
 each frame, so they need about 4.5 cores if frames are 8 ms long, and 8 if they are 2 ms long. These figures are from an AMD EPYC without AVX-512.
+
+## A review of the changes from 3cb252dc to 348e912c
+
+A reviewer who had written none of them read each change, and ran nothing. No check was dropped, no workload's load or limits changed, and nothing needs to be undone.
+**But the new tool gives better figures for the same servers.** A gain over 3cb252dc is the product's only if both builds ran under one tool, by `--hearth`.
+
+| Change | Verdict |
+|---|---|
+| [Delays on one task](tool-delays.md) (41e8862f) | Sound. Bytes wait half the round trip from the client's write, and half from the kernel's time for the last of them. Both are checked again when they are handed on, and a dial still pays a round trip. The old timers added about 1 ms each way, so some 2 ms of every gain is the tool's. |
+| Readers' notices ten times a second (d904fc97) | Sound. They carry their own times, and workers with personal servers keep 4 ms. |
+| Cores for timed readers (65af7295) | Sound. Nothing tells a relay who is timed. All readers arrive at random times and ride in the same parties, so a timed one is no likelier to be among a feed's first eight, who do not ride. |
+| The crowd's probes (f6dea9c5, 348e912c) | Sound, within the limits below. A probe names only what was read from the socket a whole delay before, and then waits its own delay. So a relay's lateness still shows in it. The report's row for the crowd's lag is computed as before. |
+| `erase_ms` ends when a view gives up its texts (696dd81e) | True of the view. The event comes in the step that drops the texts, and a real server then erases them from its stored view. **It is not true of a search index,** which [keeps the words](bugs/starved-relay-keeps-text-alive.md#what-is-left). A run also no longer shows by this metric how late the retraction itself came. |
+| A fleet's kept history, the 90th percentile, and no older hosts (8c949a9f, 1006f7bf, 74ce19d9) | Sound. The branch that went was for hosts that the tool never ran. |
+
+### What the crowd's figures now mean
+
+- **The host does not get quite the same probes.** They are the same calls, but may be 300 ms later and say that the reader is further on. The hot group's pace follows them, so most of the gain in the drain is the tool's.
+- **The pace no longer waits for the tool's crowd, which falls further behind.** In the run that drained in 63 s, its rounds ended 134 ms late at p99 and 2.8 s at worst, and over 50 ms late in nearly every second of the storm. At 3cb252dc that was 73 ms and 0.7 s.
+  A reader with a full socket leaves its party, which shortens the round for the timed ones. How much that gains them was not measured. So `visible_ms` is of 200 readers with cores of their own, and should be quoted with the lines that say that the tool lagged.
+- **A cost in the readers' own processors is no longer felt by the pace,** unless it reaches the timed readers, who are too few to move the median.
+- **A stall of a relay can be missed by a probe that is put off past it.** Only the worker's own lateness puts one off, so that favours no server, and the timed readers still see the stall.
+
+### The four `unsafe` blocks
+
+All are in `worker/transit/system.rs`, and all are sound: the lengths are those of live buffers, zero is valid for both structures, and the timer's descriptor is owned.
+**Three should go.** The `nix` crate has `ReceiveTimestampns` and a safe `recvmsg`, and it was turned down only to save one rebuild. The fourth registers the timer, for which Tokio 1.55 has deprecated its safe call.
+
+The kernel's time is that of the last packet read, on the wall clock. So a step of that clock, or a lost packet that is sent again after later ones, can shorten one delay by up to its half of the round trip. Neither happens on a quiet loopback.

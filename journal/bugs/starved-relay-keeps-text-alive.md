@@ -22,4 +22,6 @@ We did not find why those eight were spared. By the code there are three ways, a
 - A starved relay can list a group as `unconfirmed` without saying `#late`, which passes for an outage.
 - A view for which a caller waits counts as watched.
 
+**A search index does not give up its words with the view's texts.** It erases a post only when the retraction arrives. This was read from the code, and the load tool's servers have no index.
+
 A relay that falsely reports an outage is left for another, as before. The text stays until that move has worked, and the view is marked stale.

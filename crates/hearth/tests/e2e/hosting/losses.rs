@@ -248,7 +248,9 @@ fn restore_whole_machine(has_note: bool) {
             .text("link")
     };
     let invite = community.link("/join").unwrap_or_else(made);
-    community.visitor().sign_up(&invite, "Cedar").unwrap();
+    let mut visitor = community.visitor();
+    visitor.sign_up(&invite, "Cedar").unwrap();
+    visitor.post(GROUP, "new here");
     eventually("clients are told the node's address", || {
         (community.look("/cluster")).is_some_and(|it| it["nodes"][0]["url"].is_string())
     });
