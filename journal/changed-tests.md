@@ -115,7 +115,7 @@ The tests in `mirror.rs` now wait until a new relay's greeting names the host's 
 
 ## Changed with deciding early
 
-These have not been reviewed yet. No limit, seed or workload was changed.
+No limit, seed or workload was changed.
 
 | Test | Change |
 |---|---|
@@ -123,3 +123,23 @@ These have not been reviewed yet. No limit, seed or workload was changed.
 | The simulator's nodes | Half of all starts hold a job for one step while a command is decided early, as a server does. So every seed has another timing than before. |
 | `Story::end` in `agreement.rs` | It is split in two, so that a story can end without a snapshot. The older stories still demand one. |
 | The end of those stories | It also waits until every replica *shows* all that it has applied. Seed 14 of the new story read its first node while that still hid wrong results, and took the shorter log for a loss. |
+
+## A review of the other changes from 3cb252dc to 84bb8037
+
+A reviewer who had written none of them read each commit's changes to existing tests, but for those under "Readers after a loss" and the test of invites. They are as strict as before, or follow a deliberate change, except for these.
+
+| Test | Declared | What was lost | What was done |
+|---|---|---|---|
+| `a_whole_machine_comes_back_...` (82e2f1b6) | No | A newcomer only signed up after the restore, where they had also saved a post. | The post is back. Both cases passed in four runs of four. |
+| `.ci/layers.py` (bfacdf8f) | No | It no longer reads a file's own `mod tests`, which may now import upward. | Nothing. It gained a check of methods, and the personal server lost all its exceptions. |
+| The tests in `pass.rs` (6fab0f45) | No | They join the checks of age and signatures themselves, so they no longer show that a server makes both. | Nothing. `Caller::verify` does make both. |
+| The browser's test of a search (c7c6ece0) | In part | It no longer sees a page say that a search was incomplete. At phone size it has 100 posts, and not 2,500. | Nothing. The desktop keeps 2,500. |
+| `a_refusal_by_a_host_that_knows_the_edit_is_final` (74ce19d9) | In part | It went with the tests of older hosts, though its host was current. | Nothing. The client's `outbox.rs` covers a refusal. |
+
+Two tests were changed after they had failed. In both the test was wrong, and its successor is as strict.
+
+- **Seed 14 of the stories of agreement.** It was run again without the new wait, after [the fix of rewinds](bugs/rewound-replica-shows-less.md), and still failed, so the wait did not hide that bug.
+  In each of its three mismatches the first node's log was one or two entries short, and none had another log. The assertion is the same, the wait demands more of every replica, and the seed is now always run. All 17 stories pass.
+- **`an_absent_members_stolen_device_reads_nothing`** waits for a condition before an honest reader connects. The stolen device always came after that reader, so it meets the same relay as before.
+
+The tests of the pace pin a rule that gives way later than the old one, by design. The simulator's changes for deciding early add assertions and drop none. The four tests that moved within the personal server keep their cases.
