@@ -28,16 +28,19 @@ thread_local! {
 
 /// The usual cryptography, with keys of TLS 1.3 that can be lent.
 pub(super) fn provider() -> Arc<CryptoProvider> {
-    static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-        let mut provider = hearth_client::tls_provider();
-        for suite in &mut provider.cipher_suites {
-            if let SupportedCipherSuite::Tls13(usual) = suite {
-                *usual = Box::leak(Box::new(Lending(usual).suite()));
-            }
-        }
-        provider.into()
-    });
+    static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+        LazyLock::new(|| lending(hearth_client::tls_provider()));
     PROVIDER.clone()
+}
+
+/// The same for any cryptography. Its new suites are never freed.
+pub(super) fn lending(mut provider: CryptoProvider) -> Arc<CryptoProvider> {
+    for suite in &mut provider.cipher_suites {
+        if let SupportedCipherSuite::Tls13(usual) = suite {
+            *usual = Box::leak(Box::new(Lending(usual).suite()));
+        }
+    }
+    provider.into()
 }
 
 struct Lending(&'static Tls13CipherSuite);

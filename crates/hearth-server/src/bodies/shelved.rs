@@ -48,7 +48,11 @@ pub(super) struct Unsynced {
     erasures: HashMap<ShardId, Ticket>,
 }
 
+/// Each shelf's sync in one round: its number, and the shelf's count of losses if it succeeded with no new one.
+type Syncs = HashMap<ShardId, (u64, Option<u64>)>;
+
 /// What is known of a text without looking it up.
+#[derive(PartialEq)]
 enum Known {
     Synced,
     Unsynced,
@@ -65,12 +69,29 @@ impl Shelved {
             sync: 0,
         }
     }
+
+    fn known_from(&self, syncs: &Syncs) -> Known {
+        match syncs.get(&self.held.address.shard) {
+            Some(&(sync, losses)) if self.sync <= sync => match losses == Some(self.losses) {
+                true => Known::Synced,
+                false => Known::Nothing,
+            },
+            _ => Known::Unsynced,
+        }
+    }
 }
 
 impl Unsynced {
     pub(super) fn gather(&mut self, waiting: &mut Waiting) {
         let sync = self.next_sync;
         (self.texts).extend(waiting.shelved.drain(..).map(|it| Shelved { sync, ..it }));
+    }
+
+    /// Numbers a sync that is about to begin.
+    fn begin_sync(&mut self, waiting: &mut Waiting) -> u64 {
+        self.gather(waiting);
+        self.next_sync += 1;
+        self.next_sync - 1
     }
 
     /// Takes out the texts that go.
@@ -87,25 +108,16 @@ impl Bodies {
         let shards = HashSet::from_iter(unsynced.texts.iter().map(|it| it.held.address.shard));
         drop(unsynced);
         count!("shelf_syncs", shards.len());
-        let (mut synced, mut released) = (HashMap::default(), Instant::now());
+        let (mut synced, mut released) = (Syncs::default(), Instant::now());
         let mut wards = self.wards().into_iter().peekable();
         while let Some(ward) = wards.next() {
-            let mut unsynced = self.transit.unsynced.lock();
-            unsynced.gather(&mut self.transit.lock());
-            let (sync, losses) = (unsynced.next_sync, ward.records.losses());
-            unsynced.next_sync += 1;
-            drop(unsynced);
+            let sync = (self.transit.unsynced.lock()).begin_sync(&mut self.transit.lock());
+            let losses = ward.records.losses();
             let losses = ward.records.persist(losses)?.then_some(losses);
             synced.insert(ward.shard, (sync, losses));
             // On a slow disk, room must not wait for the end of the round.
             if wards.peek().is_none() || released.elapsed() >= TEND_PERIOD {
-                let known = |it: &Shelved| match synced.get(&it.held.address.shard) {
-                    Some(&(sync, losses)) if it.sync <= sync => match losses == Some(it.losses) {
-                        true => Known::Synced,
-                        false => Known::Nothing,
-                    },
-                    _ => Known::Unsynced,
-                };
+                let known = |it: &Shelved| it.known_from(&synced);
                 self.release(&mut self.transit.unsynced.lock(), known);
                 released = Instant::now();
             }
@@ -177,5 +189,64 @@ impl Bodies {
             gone.extend(waiting.by_edit.insert(edit, held));
         }
         waiting.release(gone);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hearth_core::{Did, GroupId, PublicKey};
+    use hearth_store::disk::{Disk, MemoryDisk};
+
+    use super::super::journal::Journal;
+    use super::super::parcels::{Kind, Load, Parcel};
+    use super::super::transit::Transit;
+    use super::*;
+
+    #[test]
+    fn a_sync_covers_only_what_its_own_shelf_had_before_it_began_and_has_not_lost() {
+        let parcel = |(edit, shard)| {
+            let mut load = Load::default();
+            load.add(&Parcel {
+                address: Address {
+                    shard: ShardId(shard),
+                    group: GroupId([0; _]),
+                    owner: Did::of(&PublicKey([0; _])),
+                },
+                edit: EditId([edit; _]),
+                revises: None,
+                kind: Kind::Plain,
+                body: b"text",
+            });
+            load.parcels.into()
+        };
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        let parcels = [(0, 0), (1, 1), (2, 0), (3, 1), (4, 1)].map(parcel);
+        let transit = Transit::new(Journal::open(&disk).unwrap().0, &parcels);
+        let (mut unsynced, mut syncs) = (Unsynced::default(), Syncs::default());
+        let shelve = |edit, losses| {
+            let shelved = (transit.lock()).shelve((EditId([edit; _]), 1), losses, |_| true);
+            assert!(shelved.is_some());
+        };
+        let known = |unsynced: &mut Unsynced, syncs: &Syncs| {
+            unsynced.gather(&mut transit.lock());
+            Vec::from_iter(unsynced.texts.iter().map(|it| it.known_from(syncs)))
+        };
+        let [yes, no, unknown] = [&Known::Synced, &Known::Unsynced, &Known::Nothing];
+        shelve(0, 0);
+        shelve(1, 0);
+        let first = unsynced.begin_sync(&mut transit.lock());
+        shelve(2, 0);
+        shelve(3, 1);
+        syncs.insert(ShardId(0), (first, Some(0)));
+        assert!(known(&mut unsynced, &syncs).iter().eq([yes, no, no, no]));
+        let second = unsynced.begin_sync(&mut transit.lock());
+        shelve(4, 1);
+        for (losses, fourth) in [(Some(1), yes), (None, unknown)] {
+            syncs.insert(ShardId(1), (second, losses));
+            let expected = [yes, unknown, no, fourth, no];
+            assert!(known(&mut unsynced, &syncs).iter().eq(expected));
+        }
     }
 }

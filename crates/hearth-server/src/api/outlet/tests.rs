@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use rustls::crypto::{CipherSuiteCommon, CryptoProvider};
 use rustls::pki_types::PrivateKeyDer;
-use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{
+    CipherSuite, ClientConfig, RootCertStore, ServerConfig, SupportedCipherSuite, Tls13CipherSuite,
+};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use tokio_websockets::{ClientBuilder, Message, ServerBuilder, WebSocketStream};
@@ -13,6 +16,7 @@ use tokio_websockets::{ClientBuilder, Message, ServerBuilder, WebSocketStream};
 use super::*;
 use crate::api::intake::Metered;
 use crate::api::places::{Limits, Places};
+use crate::api::sealing;
 
 struct Pair {
     server: Socket<WebSocketStream<server::TlsStream<Metered>>>,
@@ -21,9 +25,13 @@ struct Pair {
 
 impl Pair {
     async fn with(suite: CipherSuite) -> Self {
+        Self::served_by(sealing::provider(), suite).await
+    }
+
+    async fn served_by(provider: Arc<CryptoProvider>, suite: CipherSuite) -> Self {
         let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
-        let server = ServerConfig::builder_with_provider(crate::api::sealing::provider());
+        let server = ServerConfig::builder_with_provider(provider);
         let server = (server.with_safe_default_protocol_versions().unwrap())
             .with_no_client_auth()
             .with_single_cert(vec![made.cert.der().clone()], key);
@@ -152,4 +160,75 @@ async fn a_connection_that_waits_for_room_is_still_woken_after_a_walker_has_come
     let all = Pair::expect(&mut client, &sent);
     (tokio::time::timeout(std::time::Duration::from_secs(60), all).await).unwrap();
     connection.await.unwrap();
+}
+
+/// A write that ended with a change of key would lend the retired one.
+#[tokio::test]
+async fn sends_go_on_past_the_limit_on_a_keys_records_wherever_that_falls() {
+    for limit in 16..32 {
+        let mut provider = hearth_client::tls_provider();
+        let usual = provider.cipher_suites[0].tls13().unwrap();
+        let common = CipherSuiteCommon {
+            confidentiality_limit: limit,
+            ..usual.common
+        };
+        let short_lived = Box::leak(Box::new(Tls13CipherSuite { common, ..*usual }));
+        provider.cipher_suites = vec![SupportedCipherSuite::Tls13(short_lived)];
+        let mut pair = Pair::served_by(sealing::lending(provider), usual.common.suite).await;
+        let mut courier = Courier::default();
+        for number in 0..200 {
+            let messages = [message(number, [10, 10, 20_000, 10, 40_000][number % 5])];
+            assert!(courier.send(&pair.server.outlet(), &Parcel::new(messages.to_vec())));
+            Pair::expect(&mut pair.client, &messages).await;
+        }
+        // One key could not have sealed so much for borrowers.
+        assert!(courier.sent_bytes > (limit as usize) << 14);
+    }
+}
+
+#[tokio::test]
+async fn walkers_on_several_threads_tear_nothing_for_a_reader_who_keeps_changing_keys() {
+    const SENDS: usize = 300;
+    let numbered = |walker: u8, number: usize| {
+        let body = message(number, [9, 300, 17_000, 60_000, 70_000][number % 5]);
+        Bytes::from([&[walker][..], &body].concat())
+    };
+    let Pair {
+        mut server,
+        mut client,
+    } = Pair::with(CipherSuite::TLS13_AES_128_GCM_SHA256).await;
+    let (outlet, is_full) = (server.outlet(), Arc::new(tokio::sync::Notify::new()));
+    for walker in 0..3 {
+        let (outlet, is_full) = (outlet.clone(), is_full.clone());
+        std::thread::spawn(move || {
+            for number in 0..SENDS {
+                if !Courier::default().send(&outlet, &Parcel::new(vec![numbered(walker, number)])) {
+                    is_full.notify_one();
+                    while outlet.0.lock().is_full {
+                        std::thread::yield_now();
+                    }
+                }
+            }
+        });
+    }
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                () = is_full.notified() => {}
+                Some(Ok(_)) = server.next() => {}
+            }
+            server.flush().await.unwrap();
+        }
+    });
+    let mut counts = [0; 3];
+    for read in 0..3 * SENDS {
+        let got = client.next().await.unwrap().unwrap().into_payload();
+        let count = &mut counts[usize::from(got[0])];
+        assert!(*got == *numbered(got[0], *count));
+        *count += 1;
+        if read % 50 == 0 {
+            client.get_mut().get_mut().1.refresh_traffic_keys().unwrap();
+            client.send(Message::binary("new key")).await.unwrap();
+        }
+    }
 }
