@@ -151,6 +151,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-the-journal](checking-the-journal.md): Checking the journal of texts from outside
 - [checking-rules-7](checking-rules-7.md): Checking version 7 of the rules from outside
 - [checking-the-beat](checking-the-beat.md): Checking early decisions and the rewind from outside
+- [checking-sends-and-texts](checking-sends-and-texts.md): Checking the shortcut for sends, and the syncs of texts
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [pairs](pairs.md): Members' records through random sequences of events
 - [promises-seal-and-overload](promises-seal-and-overload.md): Checking the seal and the overload work from outside

@@ -143,3 +143,7 @@ Two tests were changed after they had failed. In both the test was wrong, and it
 - **`an_absent_members_stolen_device_reads_nothing`** waits for a condition before an honest reader connects. The stolen device always came after that reader, so it meets the same relay as before.
 
 The tests of the pace pin a rule that gives way later than the old one, by design. The simulator's changes for deciding early add assertions and drop none. The four tests that moved within the personal server keep their cases.
+
+## The helpers of a connection's tests
+
+In `api/tests.rs`, the puppet can now keep an outlet and send through it. In `api/outlet/tests.rs`, a pair can be given its cryptography. Only new tests use either, and no older test's checks changed.
