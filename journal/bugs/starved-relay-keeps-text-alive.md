@@ -6,9 +6,9 @@
 - **Tests:** `servers_that_talk_and_hold_a_retraction_back_without_a_word_keep_no_text_alive`, and `texts_outlast_an_outage_a_dead_line_and_time_offline` for the other side.
 - **The load tool** now counts such a view as having erased the text, from the moment that it gives up its bodies until it is fresh again.
 
-## What is left
+## The first count
 
-**The workload still misses its check.** Three runs with the fix had a slowest erasure of 49.6, 30.0 and 39.5 s. The first was an optimised build, and the others the tests' build. Each relay's sending threads ran for 14 s and waited for 170.
+Three runs with that fix had a slowest erasure of 49.6, 30.0 and 39.5 s. The first was an optimised build, and the others the tests' build. Each relay's sending threads ran for 14 s and waited for 170.
 For the last two we listed every sample of over 30 s, of 4,307 in all:
 
 | Late samples | What they were |
@@ -16,11 +16,51 @@ For the last two we listed every sample of over 30 s, of 4,307 in all:
 | 42 | Groups that were set aside. Those hold no text, but the tool times their summaries too. A member's own retraction on another device would be as late. |
 | 8 | Views that were not set aside, and took 30 to 39 s. Two of them gave up their bodies, but too late. |
 
-We did not find why those eight were spared. By the code there are three ways, and counting them is the next step:
+## Which exemption spares them
 
-- A relay that is silent for over 10 s counts as a dead line, so that time is left out.
-- A starved relay can list a group as `unconfirmed` without saying `#late`, which passes for an outage.
-- A view for which a caller waits counts as watched.
+[A patch](../experiments/late-host/count-exemptions.patch), for the code before the second fix, has each timed view note why its time was not counted, and prints those notes for every sample of over 30 s.
+These four runs were in the tests' build, on four cores of a crowded machine, and before the second fix. The first three hardly showed the fault, so the fourth starved the relays by force.
+
+| Relays | Slowest erasure, everyday and of all, s | Late samples | Set aside by 30 s | Others |
+|---|---|---|---|---|
+| As the workload has them | 29.8, 30.8 | 35 | 35 | 0 |
+| At `nice` 8 | 24.4, 30.8 | 3 | 3 | 0 |
+| At `nice` 16 | 21.6, 26.4 | 0 | 0 | 0 |
+| Both on one core, with six busy loops | 32.7, 38.4 | 334 | 328 | 6 |
+
+**The 366 that were set aside are the tool's way of measuring.** Such a view has dropped its texts, but the tool times it until a summary covers the retraction. That is a true measure of late news, and the check was left as it is.
+
+**The other six were of three views, and were spared by a fourth exemption: time without a connection.** All three servers had just come back online, and each waited about 5 s or more for a greeting. The tool counts from the return, and the client from the greeting.
+None had counted over 14 s at its last note. Of the three ways that we had suspected:
+
+| Suspect | In those three views |
+|---|---|
+| A silence of over 10 s passes for a dead line. | Not seen. It spared 5.5 s of a view that was then set aside. |
+| `unconfirmed` without `#late` passes for an outage. | It spared 5.7 s of one, just after the leader was killed. So that outage may have been real. |
+| A view for which a caller waits counts as watched. | Not seen. The tool's servers never ask in that way, but a real one does whenever it lists its groups. |
+
+The eight earlier samples had no notes, so their cause is not proved. The tool's views let go of their bodies to save memory, so the notes cannot say whether a real one would have held the text.
+
+## The second fix
+
+An exemption must not hold where the client knows better. Two did, and each could keep a text for ever:
+
+- A question to the host stayed open until the view was fresh, and counted as a look all that time. Now only a look does. The test is `a_question_that_is_never_answered_keeps_no_text_alive`.
+- A report of an outage was believed even after the host had confirmed entries that the view lacked. The test is `a_server_that_has_confirmed_news_cannot_plead_an_outage_for_keeping_it_back`.
+
+Both tests failed without the fix. It would probably have changed none of the samples above, and the workload was not run with it.
+
+## What is left
+
+**The workload can still miss its check, and no client can keep that limit and also read offline.** Take two pasts. In one, a relay is starved for a minute while the host saves a retraction. In the other, the line is dead or the host has no majority for that minute, and nothing is retracted.
+The client gets the same bytes in both: no greeting, or silence, or `unconfirmed`. It must erase in the first and keep in the second. The host's signature on an outage would not help, since a dead host signs nothing.
+Hearth keeps the texts and marks the view stale, and [the guarantees](../../docs/guarantees.md#what-no-system-can-fix) now say so. Nobody else has reviewed this argument.
+
+| Option | Why it was not taken |
+|---|---|
+| Count time without a connection. | Every server that is offline for 26 s would lose its texts. |
+| Count it once a greeting comes. | Every return would drop all texts before the first poll could confirm them, and the greeting can itself take over 30 s. |
+| Believe only `#cutOff` and `#unserved`, and never `unconfirmed`. | A polled group hears those only after a ping or a probe, and probes grow up to 64 s apart. A real outage could then cost the texts. Servers could say it with each poll, which would narrow the gap and not close it. |
 
 **A search index does not give up its words with the view's texts.** It erases a post only when the retraction arrives. This was read from the code, and the load tool's servers have no index.
 

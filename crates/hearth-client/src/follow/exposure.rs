@@ -3,7 +3,7 @@
 //! A retracted text must leave a personal server's disk within 30 seconds. A server that talks, and yet does not bring
 //! the view to a confirmed head, may be holding one back, be it only for want of time. So the bodies go, and a look
 //! fetches them again. Time offline does not count, and neither does an outage that the server admits to: those are
-//! what the bodies are kept for.
+//! what the bodies are kept for. A server that is too slow to greet or to speak looks the same as a dead line.
 
 use hearth_core::limits::FRESH_MS;
 

@@ -203,6 +203,34 @@ fn servers_that_talk_and_hold_a_retraction_back_without_a_word_keep_no_text_aliv
 }
 
 #[test]
+fn a_question_that_is_never_answered_keeps_no_text_alive() {
+    let mut world = holding_a_text();
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.client.sync(world.host.group);
+    world.run(29_000);
+    assert!(!has_text(&world));
+}
+
+#[test]
+fn a_server_that_has_confirmed_news_cannot_plead_an_outage_for_keeping_it_back() {
+    let mut world = holding_a_text();
+    let (group, post) = (world.host.group, world.view().posts(0, None, 1)[0].uri.post);
+    let mut has_confirmed = false;
+    world.meddler = Box::new(move |it| match it {
+        ServerMessage::Heads(answer) => {
+            if std::mem::replace(&mut has_confirmed, true) {
+                (answer.heads, answer.unconfirmed) = (Vec::new(), vec![group]);
+            }
+            true
+        }
+        _ => !matches!(it, ServerMessage::Frame(_) | ServerMessage::Head(_)),
+    });
+    world.host.write("ann", Action::Retract { post });
+    world.run(29_000);
+    assert!(!has_text(&world));
+}
+
+#[test]
 fn texts_outlast_an_outage_a_dead_line_and_time_offline() {
     for health in [Health::CutOff, Health::Frozen, Health::Dead] {
         let mut world = holding_a_text();
