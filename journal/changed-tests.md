@@ -147,3 +147,10 @@ The tests of the pace pin a rule that gives way later than the old one, by desig
 ## The helpers of a connection's tests
 
 In `api/tests.rs`, the puppet can now keep an outlet and send through it. In `api/outlet/tests.rs`, a pair can be given its cryptography. Only new tests use either, and no older test's checks changed.
+
+## Two stand-ins of the simulator
+
+Both differed from the real node, and were changed after a seed had failed. No assertion about the system, limit or fault changed, and both seeds are now always run. Only their author has checked these changes so far.
+
+- **Mending** (`edits/audit.rs`, seed 710114) panicked if a step failed, though a step can write to a disk that the simulator makes fail. Now it logs the error and drops the pass, as `mend_flaws` does.
+- **The word to go on** (`cluster/faults.rs`, seed 720081) kept only the last node's wait for each shard. Now it joins all nodes' waits, as the command does. The seed still failed until [the system was fixed](bugs/go-on-misses-empty-node.md).

@@ -3,7 +3,7 @@
 A model that wrote none of it tried to break [deciding before the commit](beat.md), in half an hour on four cores of an overloaded machine.
 It also read the changes to when texts count as synced, to the operator's word, and to the gates. All runs used debug builds.
 
-No saved edit was lost or renumbered, and nothing uncommitted was seen. Three faults of the rewind were found by reading, and are fixed. The runs found three other faults, which are open.
+No saved edit was lost or renumbered, and nothing uncommitted was seen. Three faults of the rewind were found by reading, and are fixed. The runs found three other faults, of which one is open.
 
 ## The promises
 
@@ -22,9 +22,9 @@ No saved edit was lost or renumbered, and nothing uncommitted was seen. Three fa
 | A rewind voided the marks of the shard's cache. So every deposed leader would read its whole log and all its texts again. | Fixed in 1189d2b2. |
 | A rewound machine could be read at its checkpoint: it showed 98 entries, and then 62. | [Fixed](bugs/rewound-replica-shows-less.md) in 36b76560. |
 | A replica that was cut off again as it rewound answered no read until it reached a majority. | Fixed with that. |
-| A replica kept a file that a revision had replaced. | Open; see below. |
-| A shard did not recover in `hearth-sim commands --seed 720081`. | Open; see below. |
-| `hearth-sim edits --seed 710114` panics in the simulator itself. | Open; see below. |
+| A replica kept a file that a revision had replaced. | [Open](bugs/missed-revision-keeps-files.md); see below. |
+| A shard did not recover in `hearth-sim commands --seed 720081`. | [Fixed](bugs/go-on-misses-empty-node.md) since. |
+| `hearth-sim edits --seed 710114` panics in the simulator itself. | [Fixed](changed-tests.md#two-stand-ins-of-the-simulator) since. |
 
 36b76560 also keeps a committed command from lowering the veil's commit index, after a `Commit` that had passed it. That was found by reading, and has no test.
 

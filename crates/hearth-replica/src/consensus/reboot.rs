@@ -109,6 +109,18 @@ impl Consensus {
         nodes.filter(|it| self.host.is_present(*it)).collect()
     }
 
+    /// Whom the operator's word must name for each shard: the [awaited](Self::awaited) nodes, and the empty ones
+    /// that hold up a survey here. A rebooted node cannot name one that got its place after that node's log ends.
+    pub fn to_excuse(&self) -> BTreeMap<ShardId, BTreeSet<NodeId>> {
+        let mut all = self.awaited();
+        for (shard, replica) in &self.replicas {
+            for node in replica.empty_voters(&self.host) {
+                all.entry(*shard).or_default().insert(node);
+            }
+        }
+        all
+    }
+
     /// Whether the disk is in doubt for no reason but a reboot.
     pub fn has_only_rebooted(&self) -> bool {
         let catalog = self.replicas.get(&ShardId::CATALOG);

@@ -147,7 +147,7 @@ async fn excuse(node: Arc<Node>, Excuse(waits, starts): Excuse) -> Standing {
     let shards = BTreeMap::from_iter(waits.shards.iter().cloned());
     let taken = node.with_consensus(move |consensus| {
         let holds = consensus.excuse(&shards, &starts);
-        (holds, consensus.awaited(), consensus.starts())
+        (holds, consensus.to_excuse(), consensus.starts())
     });
     let (holds, left, starts) = taken.await.unwrap_or_default();
     (standing.waits.shards, standing.starts) = (Vec::from_iter(left), starts);
