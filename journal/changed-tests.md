@@ -154,3 +154,10 @@ Both differed from the real node, and were changed after a seed had failed. No a
 
 - **Mending** (`edits/audit.rs`, seed 710114) panicked if a step failed, though a step can write to a disk that the simulator makes fail. Now it logs the error and drops the pass, as `mend_flaws` does.
 - **The word to go on** (`cluster/faults.rs`, seed 720081) kept only the last node's wait for each shard. Now it joins all nodes' waits, as the command does. The seed still failed until [the system was fixed](bugs/go-on-misses-empty-node.md).
+
+## A relay that is full of backlog
+
+`a_relay_that_is_full_of_backlog_refuses_more_and_closes_no_connection` failed twice on a busy machine, and then in 88 of 96 runs with sixteen at once. It silenced the relay's only node while its clients sent 336 MB.
+If that took over 3 s, the relay took the node for dead and sent its clients away, as it should. So the test raced a clock. We first blamed the relay's count of memory, and changed that to no effect.
+
+The wire now holds only long messages, so pings pass. The test also requires that some backlog was refused. It passed 48 of 48 with sixteen at once, and failed three of three when we took the refusal out of the relay.
