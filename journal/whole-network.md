@@ -54,3 +54,8 @@ Texts took up to 40 s to leave personal servers' views (`erase_ms`), which is pa
 
 **The worst day was worse than before too,** at 1.7 to 1.8 s against 0.6 to 1.0. Machines and code both differed, and we ran no plain sockets this time. Only one reader jumped, and the storm did drain. Relays shed 4,501 readers.
 Up to 220 connections a second seemed silent even in calm, with the relays' threads about a quarter busy, which points at the tunnels or the load machines. Nodes refused 71,515 views as outdated, and 2,490 returning servers never had all of theirs.
+
+## The question for the beat
+
+At `9996345b` the whole network collapsed, and left 2,134,797 edits without a verdict. Since then relays answer reads, and nodes save in one round. Half of the network now gives every edit its verdict on one machine, though it still misses limits of time.
+One machine cannot hold more, so only separate machines can answer this: **does the whole network still collapse, and what is full first?** It takes three nodes and eight relays of four cores, and twelve load machines of eight.
