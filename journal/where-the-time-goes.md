@@ -10,3 +10,4 @@ Our own machine is busy with builds, and the main job needs 32 quiet cores, so e
 4. What do these gain, each by itself: the relay's shortcut for sends, beats of 8 ms, backlog that buys idle cores sooner, and one poll in each pass of a relay?
 5. With the beat landed: what do the worst day, half of the network, `hot-group` and `cost-storm` now wait for?
 6. Does a little backlog ride with the next beat for nothing? Do the pace's new rule, and a higher cap, drain the worst day in 60 s?
+7. With all of that landed, where does the time go now? And how much of the gain is the load tool's? For that, `3cb252dc` runs under today's tool, on the same machine.
