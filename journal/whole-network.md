@@ -59,3 +59,35 @@ Up to 220 connections a second seemed silent even in calm, with the relays' thre
 
 At `9996345b` the whole network collapsed, and left 2,134,797 edits without a verdict. Since then relays answer reads, and nodes save in one round. Half of the network now gives every edit its verdict on one machine, though it still misses limits of time.
 One machine cannot hold more, so only separate machines can answer this: **does the whole network still collapse, and what is full first?** It takes three nodes and eight relays of four cores, and twelve load machines of eight.
+
+We had meant to wait until the half met all its checks. We ran it sooner, since the half no longer shows what the whole does.
+
+### It no longer collapses, and is still not carried
+
+This is one run of `a733125f`, with seed 782201, in a build with frame pointers. The load tool added the round trip, and the machines were a generation older than our own. It cost 22 core-hours.
+Their hosts stole 2 to 11% from the nodes, 7 to 13% from the relays, and up to 44% from single load machines. **It met 1 of 18 checks, and the storm had not drained when the run ended.**
+
+| | `9996345b` | `a733125f` |
+|---|---|---|
+| Edits with no verdict at the end | 2,134,797 | 192,853, all of them backlog |
+| Edits sent; verdicts | 6.9 million; 779,000 | 3.1 million; 2.8 million |
+| Verdicts a second, from the storm's 30th second on | 1,000 to 6,000 | 6,000 to 31,000 |
+| Hot group visible at p99, s: in calm; in the storm; after the kill | 7.3 in calm | 3.1; 5.5; 2.6 |
+| Bodies asked for, and the share that were of use | 23 million, 19% | 2.1 million, 93% |
+| Reads that waited too long | 1.2 million | 10 |
+| Dials because a server seemed overdue, stalled, lagging or silent | 333,000 | 25,000 |
+| Views that did not settle | 83,059 | 81,652 |
+
+The two runs had different machines and load tools. The checker's only complaint was the missing verdicts. The slowest retraction was hidden from a reader in 11 s, but erasing one from an unwatched server took 45 s at p99, and some had not ended.
+
+**The nodes are full before the storm begins, and still mostly with clients.** These are one node's cores, of four, in seconds 40 to 120.
+
+| Sockets and feeds | Reads | The network's tunnels | Applying and flushing | Consensus and its log | The gates | Idle | Stolen |
+|---|---|---|---|---|---|---|---|
+| 0.89 | 0.58 | 0.35 | 0.37 | 0.26 | 0.20 | about 0.5 | about 0.1 |
+
+Its threads waited for a core about four times as long as they ran. That node was asked 332,000 times about an audience, and got 219,000 pings, 117,000 reports of what clients had seen, 84,000 probes, 62,000 new guests, 60,000 reads of logs, 41,000 holds and 37,000 calls for summaries.
+None of those follows edits. Backlog then gets only its least share, because live edits are late for a reason that backlog does not cause. Relays had 0.6 to 1.0 cores idle, and spent about 0.7 on their tunnels.
+
+So the next step is on the nodes' sockets: reports of audiences, guests and holds should travel in one message for each relay and beat, and pings and probes should not reach a node for each server.
+The load was not calm when timing began, either. Loading took 243 s, and for the first 14 s about 2,000 verdicts a second were left over from the start.
