@@ -87,7 +87,6 @@ The two runs had different machines and load tools. The checker's only complaint
 | 0.89 | 0.58 | 0.35 | 0.37 | 0.26 | 0.20 | about 0.5 | about 0.1 |
 
 Its threads waited for a core about four times as long as they ran. That node was asked 332,000 times about an audience, and got 219,000 pings, 117,000 reports of what clients had seen, 84,000 probes, 62,000 new guests, 60,000 reads of logs, 41,000 holds and 37,000 calls for summaries.
-None of those follows edits. Backlog then gets only its least share, because live edits are late for a reason that backlog does not cause. Relays had 0.6 to 1.0 cores idle, and spent about 0.7 on their tunnels.
+Most of those follow connected servers, and not edits. Live edits are then late whatever backlog does, so we think that backlog got only its least share. Relays had 0.6 to 1.0 cores idle, and spent about 0.7 on their tunnels.
 
 So the next step is on the nodes' sockets: reports of audiences, guests and holds should travel in one message for each relay and beat, and pings and probes should not reach a node for each server.
-The load was not calm when timing began, either. Loading took 243 s, and for the first 14 s about 2,000 verdicts a second were left over from the start.
