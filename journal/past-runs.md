@@ -212,3 +212,20 @@ The newest comparison with 0.2.0 includes the syncing of revisions, and was made
 |---|---|---|
 | Hot group saved | 120, 105, 129 | 154, 285, 199 |
 | Hot group visible | **187**, **154**, **179** | **212**, **338**, **221** |
+
+## The worst day from 9996345b to c5b358f9
+
+These are three runs each, made alternately on one machine of 32 cores, with three nodes of four cores and two relays of three. The seeds were 781231 to 781233, each commit ran its own load tool, and the machine's host stole under 0.2 cores on average in every run.
+
+| | Limit | Release `9996345b` | Commit `c5b358f9` |
+|---|---|---|---|
+| Hot group visible, before the storm | 125 | 101, 98, 102 | 104, 101, 106 |
+| In the storm | 125 | **283**, **188**, **195** | **243**, **232**, **244** |
+| After the kill | 125 | **186**, **44,204**, **174** | **182**, **184**, **186** |
+| Hot group saved, in the storm | 80 | **280**, **178**, **178** | **164**, **185**, **189** |
+| After the kill | 80 | **157**, **194**, **159** | **125**, **115**, **130** |
+| Its slowest edit saved | 500 | **944**, **803**, **736** | 426, 475, **527** |
+| The storm drained, s | 60 | **108**, **never**, **107** | **112**, **110**, **107** |
+| Edits with no verdict at the end | 0 | 0, **78,511**, 0 | 0, 0, 0 |
+| The nodes' CPU, s | | 1,010, 1,219, 1,008 | 987, 1,003, 971 |
+| Checks met | 16 | **8**, **5**, **9** | **11**, **11**, **10** |

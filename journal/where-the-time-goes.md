@@ -10,7 +10,7 @@ The script samples every core 97 times a second, and sorts each sample by its ke
 ## The table
 
 **Each column is one run, on a different virtual machine.** The second has the beat, the two gates, the shortcut for sends and the new pace, and is the best run of that code. The third is nearly the same code on an older, busier machine.
-The last two also have a quicker load tool, which is [part of their gain](#how-much-is-the-tools). [Performance](../docs/performance.md#the-worst-day) has alternate runs.
+The last two also have a quicker load tool, which is [part of their gain](#how-much-is-the-tools). **The second column did not repeat:** three [alternate runs](../docs/performance.md#the-worst-day) on another machine drained in 102 to 106 s.
 
 | | The limit | Before, `3cb252dc` | After, near `c4c52fc8` | After, `a733125f` |
 |---|---|---|---|---|
@@ -31,7 +31,7 @@ The last two also have a quicker load tool, which is [part of their gain](#how-m
 | The load tool's 13, then | | 9.1; 1.9; 0; 0.9; 1.2 | 9.7; 1.7; 0; 0.5; 1.1 | 9.7; 1.5; 0; 0.9; 0.9 |
 | The nodes' threads that were waiting for a core, then | | 24 | 16 | 27 |
 
-"Sending" includes receiving. "On disk" is processor time in the file system, so a wait for the disk counts as idle. The phase after the kill lasts until second 120, and includes one node's 20 s away and, in the second column, 37 s after the drain.
+"Sending" includes receiving. "On disk" is processor time in the file system, so a wait for the disk counts as idle. The phase after the kill lasts until second 120, and includes one node's 20 s away and, in the second column, about 35 s after the drain.
 
 **The limits** are arithmetic on the [unit costs](../docs/performance.md#unit-costs). Saving takes the 40 ms round trip and 1.5 ms. A live edit needs 132 µs on the nodes, and one of backlog 11, so the nodes could drain the storm in under 3 s.
 The relays set the limit: each of the hot group's 259,000 queued entries costs 111 µs to send to 5,000 readers. With one send to each in 40 ms, and the live edits, five cores are left for that, which makes 6 s. A real network of 65 Gbit/s would make it 32 s.
@@ -41,6 +41,7 @@ So the best run is 2.5 times the limit at p99, and ten times on the drain.
 ## Why the last were last
 
 - **The drain's tail is the hot group's pace, and not a slow machine.** In the second column, the nodes saved about 50,000 edits a second until second 70. Then only that group's backlog was left, and its pace lets in 7,000 a second at most, and less when readers are late. The nodes were then over half idle.
+  In the alternate runs, half of the servers had every verdict after 41 to 48 s, and 90% only after 92 to 101. The hot group's queued posts were among the last, so we think that late readers held its pace down there. We have no profile of those runs.
 - **The slowest live edits are in the storm's first ten seconds, at the kill, and at the killed node's return.** Saved p99 was 99 to 149 ms in the first, 336 at the kill, and up to 154 at the return. In between it was 76 to 97.
 - **First views wait for the nodes' cores.** They take turns with live edits and 8,000 handshakes.
 
@@ -73,7 +74,8 @@ The nodes' CPU fell by a fifth in both. A reviewer [thinks](load-tool.md) that m
 
 ## The questions
 
-Our own machine is busy with builds, and the main job needs 32 quiet cores, so each run here borrowed one machine of that size and gave it back. Each question was written before its run.
+Our own machine was busy with builds, and the main job needs 32 quiet cores, so we borrowed a machine of that size four times, for about 53 core-hours in all.
+The third loan lasted an hour, since one builder's run followed another's. The sixth question, and half of the fourth, were copied here only after their runs.
 
 1. At `3cb252dc`, where do nodes, relays and the tool spend their time on the worst day, and on half of the network? Who finishes last, and why?
 2. The same with the programs' symbols, which the linker had dropped. And with a timer at each stage: where do live edits wait for seconds early in the storm, and what sets the rate of draining?

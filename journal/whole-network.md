@@ -43,7 +43,22 @@ Loading took 511 s, mostly because a large group's leader builds every first vie
 2. What does the quarter reach?
 3. Does a relay that sheds readers bring [the worst day on uneven machines](real-packets.md#with-5000-readers-at-8afa47d4) within 200 ms? That takes the same 35 machines as before.
 
-[Performance](../docs/performance.md#on-separate-machines) has the three runs, at `0b457b4e`. None had a good answer, so two copies, ten copies and 1,000 machines were not tried.
+These three runs were at `0b457b4e`. None had a good answer, so two copies, ten copies and 1,000 machines were not tried.
+
+Each node and relay had a virtual machine of four cores, which also ran its network's tunnels. There were three nodes, and the network added the round trip. Each column is one run of [`hearth-load fleet`](../docs/load-testing.md), and the load tool lagged in all.
+"Never" means that over 1% of the samples had no end. A view that lags is marked stale.
+
+| | Limit | `worst-day` | [A quarter](experiments/resting/quarter.toml) of `whole-network` | `whole-network` |
+|---|---|---|---|---|
+| Personal servers that stay connected | | None | 24,000 | 96,000 |
+| Relays, and the seed | | 16, 4104 | 4, 4105 | 8, 4103 |
+| Most time that a node lost to its host | | 6% | 47% | 8% |
+| Hot group visible, before the storm | 200, or 250 with connected servers | **1,652** | **2,051** | **856** |
+| In the storm | The same | **1,820** | **Never** | **Never** |
+| After the kill | The same | **1,753** | **Never** | **Never** |
+| Its slowest edit saved, s | 0.5, or 1 | **3.2** | **20** | **26** |
+| The storm drained, s | 60, or 120 | **154** | 48 | **Not in 160** |
+| Submissions with no verdict at the end | 0 | **3** | **14** | **476,989** |
 
 **The whole network is overloaded, though its work no longer grows.** Asks for bodies and dials fell back after the storm's start, and a node's memory stayed at 1.7 GiB, from 5.2. Every live edit of the hot group got its verdict, and p99 in calm fell to 856 ms.
 But the nodes gave only about 13,000 to 22,000 verdicts a second, 2,622 readers jumped, and 78,030 views had not settled. The servers were nearly as busy in the last second as in the storm, with next to nothing being saved. We did not find out why, and that comes first.
