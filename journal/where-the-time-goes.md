@@ -74,7 +74,7 @@ The nodes' CPU fell by a fifth in both. A reviewer [thinks](load-tool.md) that m
 
 ## The questions
 
-Our own machine was busy with builds, and the main job needs 32 quiet cores, so we borrowed a machine of that size four times, for about 53 core-hours in all.
+Our own machine was busy with builds, and the main job needs 32 quiet cores, so we borrowed a machine of that size four times, for about 57 core-hours in all.
 The third loan lasted an hour, since one builder's run followed another's. The sixth question, and half of the fourth, were copied here only after their runs.
 
 1. At `3cb252dc`, where do nodes, relays and the tool spend their time on the worst day, and on half of the network? Who finishes last, and why?

@@ -79,7 +79,7 @@ We had meant to wait until the half met all its checks. We ran it sooner, since 
 
 ### It no longer collapses, and is still not carried
 
-This is one run of `a733125f`, with seed 782201, in a build with frame pointers. The load tool added the round trip, and the machines were a generation older than our own. It cost 22 core-hours.
+This is one run of `a733125f`, with seed 782201, in a build with frame pointers. The load tool added the round trip, and the machines were a generation older than our own. It cost 23 core-hours.
 Their hosts stole 2 to 11% from the nodes, 7 to 13% from the relays, and up to 44% from single load machines. **It met 1 of 18 checks, and the storm had not drained when the run ended.**
 
 | | `9996345b` | `a733125f` |
