@@ -150,10 +150,18 @@ In `api/tests.rs`, the puppet can now keep an outlet and send through it. In `ap
 
 ## Two stand-ins of the simulator
 
-Both differed from the real node, and were changed after a seed had failed. No assertion about the system, limit or fault changed, and both seeds are now always run. Only their author has checked these changes so far.
+Both differed from the real node, and were changed after a seed had failed. No limit or fault changed, and both seeds are now always run.
 
 - **Mending** (`edits/audit.rs`, seed 710114) panicked if a step failed, though a step can write to a disk that the simulator makes fail. Now it logs the error and drops the pass, as `mend_flaws` does.
 - **The word to go on** (`cluster/faults.rs`, seed 720081) kept only the last node's wait for each shard. Now it joins all nodes' waits, as the command does. The seed still failed until [the system was fixed](bugs/go-on-misses-empty-node.md).
+
+A reviewer who wrote neither has read both, and ran nothing.
+
+- **Mending now matches the node, but is a little less strict.** The panic was wrong on a failing disk. It was also the only direct check that a pass never fails on a sound one, and now every error is only logged.
+  To be as strict as before, it should still panic unless the simulator has made that disk fail. That has not been done.
+- **The word to go on is as strict.** `go_on` joins the waits as the command does. `go_on_beside_empty_disks`, which the seeds use, leaves out some nodes' waits before it joins them, so its word can name fewer nodes than the command's.
+- **The change to the command is safe.** It adds only a node that answered a survey from an empty folder while the shard needed a rebooted one, and it prints that node before `--accept-loss` is given.
+  The rules for taking the word are unchanged. A named node that runs is still surveyed, and the word still vouches for no named node and for no later start.
 
 ## A relay that is full of backlog
 
@@ -161,3 +169,20 @@ Both differed from the real node, and were changed after a seed had failed. No a
 If that took over 3 s, the relay took the node for dead and sent its clients away, as it should. So the test raced a clock. We first blamed the relay's count of memory, and changed that to no effect.
 
 The wire now holds only long messages, so pings pass. The test also requires that some backlog was refused. It passed 48 of 48 with sixteen at once, and failed three of three when we took the refusal out of the relay.
+
+A reviewer who wrote none of it has read this change, and ran nothing. The old test was wrong, and hid no bug. A relay that has lost every link must have its writers connect again, since the host may have been put back from images.
+`relay/forward/mod.rs` says so, though [the table of failures](../docs/internals/relay.md#when-something-fails) leaves it out. The new test has the same clients and bytes, keeps its check that none is closed, and adds one, so it is stricter.
+It still races a longer clock. The held link is given up after 21 s, or after 3 s if the relay has heard nothing on its other links for 1.5 s.
+
+## A review of the other changes from 84bb8037 to b95553be
+
+The same reviewer read the remaining changes to tests. The helpers of a connection's tests keep their old behaviour for the older tests, `a_whole_machine_comes_back_...` only gains a post, and all else is new tests.
+
+They also read 5c8a70fd, which has a stale view give up its texts in two more cases. It changes no older test.
+
+- **It erases no member's own record.** It does empty the view's copies of their posts, with everyone else's. Time without a connection still does not count.
+- **It can cost the texts in a real outage,** which the documents say it does not. A group with an open question is not polled for its own sake, so it may never hear `unconfirmed`. Its probes get `#unserved`, which the count ignores.
+  A node says `#cutOff` only if all its shards lack a leader, and a relay says it only to a client that has a seat at a node. `texts_outlast_an_outage_a_dead_line_and_time_offline` asks no question, so it cannot see this. It is [a known issue](../known-issues/README.md#personal-servers).
+- **A view that is one confirmed entry behind when an outage begins also loses all its texts.** That is deliberate and documented, since the entry may be a retraction.
+- **[The argument that no system can do better](bugs/starved-relay-keeps-text-alive.md#what-is-left) holds for a client that hears nothing from any server.** It does not cover a view that knows itself to be behind and then meets silence, which keeps its texts by choice.
+  Nor does it cover the words that a search index keeps, or a starved relay beside a server that would answer.
