@@ -158,7 +158,7 @@ Both differed from the real node, and were changed after a seed had failed. No l
 A reviewer who wrote neither has read both, and ran nothing.
 
 - **Mending now matches the node, but is a little less strict.** The panic was wrong on a failing disk. It was also the only direct check that a pass never fails on a sound one, and now every error is only logged.
-  To be as strict as before, it should still panic unless the simulator has made that disk fail. That has not been done.
+  To be as strict as before, it should still panic unless the simulator has made that disk fail. It now does, as the reviewer asked.
 - **The word to go on is as strict.** `go_on` joins the waits as the command does. `go_on_beside_empty_disks`, which the seeds use, leaves out some nodes' waits before it joins them, so its word can name fewer nodes than the command's.
 - **The change to the command is safe.** It adds only a node that answered a survey from an empty folder while the shard needed a rebooted one, and it prints that node before `--accept-loss` is given.
   The rules for taking the word are unchanged. A named node that runs is still surveyed, and the word still vouches for no named node and for no later start.
@@ -182,7 +182,8 @@ They also read 5c8a70fd, which has a stale view give up its texts in two more ca
 
 - **It erases no member's own record.** It does empty the view's copies of their posts, with everyone else's. Time without a connection still does not count.
 - **It can cost the texts in a real outage,** which the documents say it does not. A group with an open question is not polled for its own sake, so it may never hear `unconfirmed`. Its probes get `#unserved`, which the count ignores.
-  A node says `#cutOff` only if all its shards lack a leader, and a relay says it only to a client that has a seat at a node. `texts_outlast_an_outage_a_dead_line_and_time_offline` asks no question, so it cannot see this. It is [a known issue](../known-issues/README.md#personal-servers).
+  A node says `#cutOff` only if all its shards lack a leader, and a relay says it only to a client that has a seat at a node. `texts_outlast_an_outage_a_dead_line_and_time_offline` asks no question, so it cannot see this.
+  A new test then showed it, and the client now takes `#unserved` as a report of that group's outage. Nobody has reviewed that fix.
 - **A view that is one confirmed entry behind when an outage begins also loses all its texts.** That is deliberate and documented, since the entry may be a retraction.
 - **[The argument that no system can do better](bugs/starved-relay-keeps-text-alive.md#what-is-left) holds for a client that hears nothing from any server.** It does not cover a view that knows itself to be behind and then meets silence, which keeps its texts by choice.
   Nor does it cover the words that a search index keeps, or a starved relay beside a server that would answer.

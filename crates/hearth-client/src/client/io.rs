@@ -417,6 +417,9 @@ impl Client {
                     upload: session.uplink.upload(session.now_ms),
                 };
                 (session.link).unserved(session.now_ms, excuse, &mut session.rng);
+                if let Some(follower) = self.followers.get_mut(&unserved.group) {
+                    follower.hear_of_outage(session);
+                }
             }
             ServerMessage::Late(_) => {
                 session.link.late(session.now_ms);

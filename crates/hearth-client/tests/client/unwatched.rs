@@ -243,6 +243,22 @@ fn texts_outlast_an_outage_a_dead_line_and_time_offline() {
 }
 
 #[test]
+fn texts_outlast_an_outage_of_their_own_group_while_a_question_is_open() {
+    let mut world = holding_a_text();
+    let group = world.host.group;
+    world.health = [Health::CutOff; 3];
+    world.meddler = Box::new(move |it| {
+        if matches!(it, ServerMessage::CutOff(_)) {
+            *it = ServerMessage::Unserved(hearth_core::wire::Unserved { group });
+        }
+        true
+    });
+    world.client.sync(group);
+    world.run(600_000);
+    assert!(has_text(&world));
+}
+
+#[test]
 fn a_resting_group_seldom_asks_for_a_missing_body_until_someone_looks() {
     let mut world = unwatched(Unattended::Rationed);
     world.host.post("ann", 0, "late");

@@ -35,7 +35,10 @@ fn mend(own: &Machine, peers: &[&Machine]) {
         // A step can write. As on a real node, a pass that fails is dropped, and the next turn begins another.
         match finish(own, peers, shard, pass) {
             Ok(()) => own.end_mend(shard, Search::Open),
-            Err(error) => tracing::error!(%shard, %error, "cannot mend a shard"),
+            Err(error) => assert!(
+                error.to_string().contains("the simulated disk failed"),
+                "mending failed on a sound disk: {error}"
+            ),
         }
     }
 }
