@@ -54,7 +54,7 @@ Both tests failed without the fix. It would probably have changed none of the sa
 
 **The workload can still miss its check, and no client can keep that limit and also read offline.** Take two pasts. In one, a relay is starved for a minute while the host saves a retraction. In the other, the line is dead or the host has no majority for that minute, and nothing is retracted.
 The client gets the same bytes in both: no greeting, or silence, or `unconfirmed`. It must erase in the first and keep in the second. The host's signature on an outage would not help, since a dead host signs nothing.
-Hearth keeps the texts and marks the view stale, and [the guarantees](../../docs/guarantees.md#what-no-system-can-fix) now say so. Nobody else has reviewed this argument.
+Hearth keeps the texts and marks the view stale, and [the guarantees](../../docs/guarantees.md#what-no-system-can-fix) now say so. A [reviewer](../changed-tests.md#a-review-of-the-other-changes-from-84bb8037-to-b95553be) found that it holds only for a client that hears from no server.
 
 | Option | Why it was not taken |
 |---|---|
