@@ -72,9 +72,28 @@ Both builds have [the journal of texts](journal-of-texts.md). The second, `ebf1a
 At equal steal the scheduler shows no clear gain or loss, so we kept it for the shares that it guarantees. The journal took the nodes from 4.3 cores in calm to between 4.0 and 4.2, on another machine.
 With 23% stolen, the storm did not drain before the run ended. Verdicts still came at 20,000 a second then, so that was slowness and no collapse.
 
-## What stands in the way
+### What stood in the way then
 
 - **Calm takes four of the six cores,** for 2,900 verdicts a second. On each node, consensus and its log take half a core, and sockets and tasks 0.3 to 0.45. Those costs are paid for each small batch, so one beat for all shards should remove most.
 - **Live edits wait for seconds early in the storm,** while the nodes have about a core idle between them. We have not found where they wait. The relays' eight cores average over half busy, the tool's personal servers lag then, and 4,000 to 5,500 dials are made for servers that only seemed silent. Profile the relays and the tool first.
 - **An idle server gets 12,000 bytes a second,** where the limit is 3,000. That was so before these changes too.
 - **The tool changed too.** Simulated servers now send fewer probes and lookups, as real ones do, so the tool's own CPU fell by about a tenth.
+
+## The beat, two gates, and relays that wake polls at a pace
+
+`b95553be` adds [the beat](beat.md), [a gate each for live edits and backlog](two-gates.md), [paced polls](relay-first-seconds.md), [cheaper texts](cost-of-an-edit.md) and a quicker load tool. Those pages have single runs of each by itself. The seeds were 782111 to 782113, and at most 3% was stolen from the nodes.
+
+| | `3cb252dc` | `b95553be` |
+|---|---|---|
+| Hot group visible at p99, ms: in calm | 81; 92; 101 | 75; 86; 78 |
+| In the storm's first 20 s | 1,821; 3,742; 2,494 | 217; 303; 238 |
+| After the kill | 160; 166; 168 | 119; 149; 158 |
+| The other groups' slowest edit, s | 5.0; 50.2; 52.2 | 0.7; 0.8; 0.6 |
+| The storm drained, s | 68; 75; 77 | 51; 63; 63 |
+| Newcomers' join at p99, s | 3.9; never; 4.9 | 0.8; 1.0; 0.4 |
+| Views that did not settle | 0; 0; 2,890 | None |
+| The nodes' cores in calm | 3.9; 4.3; 4.2 | 2.7; 3.4; 3.2 |
+| The nodes' CPU, s | 431; 467; 449 | 308; 361; 355 |
+| Checks met, of 18 | 8; 7; 8 | 13; 11; 11 |
+
+The seconds were in the relays' run queues, and not on the nodes. Live edits still take about twice their limit early in the storm, and [an idle server's bytes](idle-bytes.md) are five times theirs.
