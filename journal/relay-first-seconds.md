@@ -2,7 +2,7 @@
 
 ## The problem
 
-In `half-on-two-cores` live edits waited for seconds early in the storm, and [we had not found where](half-network.md#what-stands-in-the-way). The report's figures for each second showed it.
+In `half-on-two-cores` live edits waited for seconds early in the storm, and [we had not found where](half-network.md#what-stood-in-the-way-then). The report's figures for each second showed it.
 Each relay used all of its two cores for the storm's first 6 to 12 seconds. Every connection is a task in one queue, so a live edit, a pong or a newcomer's call stood behind thousands of openings and answers to polls, at each of its passes through the relay.
 Only in those seconds did newcomers take over a second, and nearly all dials for a silent server were made then.
 
