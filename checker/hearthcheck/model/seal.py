@@ -32,8 +32,7 @@ def take_step(core: Map, seq: int, author: str, step: Map) -> None:
     name, fields = choice(step)
     if name == "waits":
         core.setdefault("seal", fields | {"ended": None, "awaited": [], "missing": []})
-    if not (seal := core.get("seal")):
-        return
+    seal = core["seal"]
     gone: list[Map] = []
     match name:
         case "waits":

@@ -109,7 +109,7 @@ pub struct ForgetGroup {
     pub group: String,
 }
 
-/// Has the member's root key vouch for this device, and report to a group's seal.
+/// Gives a group's seal the report by the member's root key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConfirmOwner {
     /// The group.

@@ -9,11 +9,10 @@ use hearth_core::{Did, EditId, GroupId, Hash};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::gather::{Found, Reading};
+use super::gather::{Found, Matches, Query, Reading, Sweep};
 use crate::Error;
-use crate::link::Link;
-use crate::search::Words;
-use crate::web::App;
+use crate::connection::Link;
+use crate::home::Home;
 
 /// How soon a fetch is repeated if its subject has changed, and if it has not.
 const REFETCH: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
@@ -26,8 +25,11 @@ pub(super) struct Tab {
     pub(super) session: Option<Hash>,
     pub(super) reading: Reading,
     pub(super) mentions: Mutex<HashMap<GroupId, Found>>,
-    /// What a search found in one version of the member's records, after skipping some.
-    pub(super) own_matches: Latest<(Option<GroupId>, Words, u32, u64), Vec<EditId>>,
+    pub(super) sweep: Mutex<Sweep>,
+    /// What a search found in one version of a group's view.
+    pub(super) view_matches: Latest<(GroupId, Query, Option<u64>), Matches>,
+    /// What it found in one version of the member's records, after skipping some.
+    pub(super) own_matches: Latest<(Option<GroupId>, Query, u32, u64), Vec<EditId>>,
     /// The group that is open, if the member has had a lasting tie to it meanwhile.
     kept: Mutex<Option<GroupId>>,
     fetches: Mutex<HashMap<String, Fetch>>,
@@ -62,12 +64,14 @@ struct Fetch {
 }
 
 impl Tab {
-    pub(super) fn new(app: Arc<App>, did: Did) -> Self {
+    pub(super) fn new(home: Arc<Home>, did: Did) -> Self {
         Self {
             did,
             session: None,
-            reading: Reading::new(app, did),
+            reading: Reading::new(home, did),
             mentions: Mutex::default(),
+            sweep: Mutex::default(),
+            view_matches: Latest(Mutex::default()),
             own_matches: Latest(Mutex::default()),
             kept: Mutex::default(),
             fetches: Mutex::default(),

@@ -23,14 +23,12 @@ pub(crate) const TIGHT: Budget = Budget {
 };
 
 #[derive(Default)]
-pub(crate) struct Reports(Mutex<Vec<Report>>, Mutex<String>);
+pub(crate) struct Reports(Mutex<Vec<Report>>);
 
 impl Listener for Reports {
     fn report(&self, _: ShardId, report: Report) {
-        match report {
-            Report::Reached(mark) => *self.1.lock() = mark.hash.to_string(),
-            Report::Shown(_) => {}
-            report => self.0.lock().push(report),
+        if !matches!(report, Report::Reached(_) | Report::Shown(_)) {
+            self.0.lock().push(report);
         }
     }
 }
@@ -147,11 +145,6 @@ impl Node {
     /// The reports since the last call.
     pub(crate) fn reports(&self) -> Vec<Report> {
         std::mem::take(&mut self.reports.0.lock())
-    }
-
-    /// The sum of all commands' results.
-    pub(crate) fn last_sum(&self) -> String {
-        self.reports.1.lock().clone()
     }
 
     /// The names of its files with this extension.

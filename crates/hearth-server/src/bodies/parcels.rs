@@ -122,8 +122,7 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
 }
 
 impl Shipment {
-    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep, and the places of
-    /// all but those that are flagged as uncached without their author's signature.
+    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep, and the places of all.
     pub(crate) fn add(
         &mut self,
         shard: ShardId,
@@ -150,7 +149,7 @@ impl Shipment {
             });
             let text = || (attached.edit, shown, attached.bytes.clone());
             cacheable.extend(kind.is_cached().then(text));
-            places.extend((kind != Kind::Uncached).then_some(attached.edit));
+            places.push(attached.edit);
         }
         (cacheable, places)
     }

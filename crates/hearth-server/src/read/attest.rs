@@ -70,7 +70,6 @@ impl Answerer<'_> {
             verdicts,
             attestations: sign(self.id, self.footing()?, &attested, self.prover),
             report: Some(report),
-            vouched: access::vouched(self.group, self.whole_since, pass)?,
             readers,
         })
     }
@@ -186,11 +185,8 @@ impl Answerer<'_> {
     /// to them.
     fn readers_until(&self, end: Seq, after: Seq) -> Result<Option<Readers>, Problem> {
         let now = readers(self.group, after, CLOSINGS).map_err(unreadable)?;
-        match access::check(self.group, self.whole_since, self.asker, self.stale) {
-            Ok(()) => return Ok(Some(now)),
-            // Their access may have ended anywhere in what was lost.
-            Err(refusal) if refusal.asker.is_none() => return Ok(None),
-            Err(_) => {}
+        if access::check(self.group, self.asker, self.stale).is_ok() {
+            return Ok(Some(now));
         }
         // After an unban, say, no chain begins there, and an empty list would pass for a whole one.
         if self

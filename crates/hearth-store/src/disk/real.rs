@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -45,14 +45,11 @@ impl RealDisk {
         }
     }
 
-    /// Those of its folders, or else of all the rest.
-    fn names(&self, of_folders: bool) -> io::Result<Vec<String>> {
+    fn names(&self, is_wanted: impl Fn(&Path) -> bool) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for item in fs::read_dir(&self.path)? {
             let item = item?;
-            // The listing gives the kind, so only a link costs a call to the system.
-            let kind = item.file_type().ok().filter(|it| !it.is_symlink());
-            if kind.map_or_else(|| item.path().is_dir(), |it| it.is_dir()) == of_folders {
+            if is_wanted(&item.path()) {
                 names.extend(item.file_name().into_string().ok());
             }
         }
@@ -68,11 +65,11 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.names(false)
+        self.names(|path| !path.is_dir())
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
-        self.names(true)
+        self.names(Path::is_dir)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -47,14 +47,7 @@ impl Subject {
             | Action::Pin { post: it, .. }
             | Action::MovePin { post: it, .. }
             | Action::Unpin { post: it, .. } => Self::Made(it),
-            Action::Retract { .. }
-            | Action::Abandon { .. }
-            | Action::RevokeKey { .. }
-            | Action::Recall { .. }
-            | Action::Report { .. }
-            | Action::Vouch { .. }
-            | Action::Claim { .. }
-            | Action::Prove { .. } => return None,
+            _ => return None,
         })
     }
 }

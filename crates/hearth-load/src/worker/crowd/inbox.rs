@@ -106,7 +106,7 @@ impl Inbox {
         self.arrivals.push_back((due, socket, arrival));
     }
 
-    fn wake(&mut self) {
+    pub(super) fn wake(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }

@@ -213,7 +213,6 @@ impl Resident {
             Event::Advanced { group, .. }
             | Event::Reset { group, .. }
             | Event::SetAside { group }
-            | Event::Doubt { group, .. }
             | Event::Summary { group, .. }
             | Event::Loaded { group }
             | Event::Bodies { group, .. }

@@ -7,7 +7,6 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState};
 
 use super::Replica;
-use super::early::Ballots;
 use super::proposals::Unflushed;
 use super::reads::Rounds;
 use crate::NodeId;
@@ -60,7 +59,6 @@ pub(super) struct Lead {
     hand_over_ms: u64,
     pub(super) unflushed: Unflushed,
     pub(super) rounds: Rounds,
-    pub(super) ballots: Ballots,
 }
 
 #[derive(Default)]
@@ -107,7 +105,6 @@ impl Replica {
                 hand_over_ms: 0,
                 unflushed: Unflushed::of(self.log(), host.now_ms),
                 rounds: Rounds::default(),
-                ballots: Ballots::default(),
             });
         }
     }

@@ -4,6 +4,7 @@
 //! they asked. The feed then has every ban, revocation and seal that was acknowledged before.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use hearth_client::count;
@@ -77,11 +78,9 @@ impl Feed {
         hurried: impl Future<Output = ()>,
     ) -> Option<Admitted> {
         self.head()?;
-        // The signatures are checked after this, so a storm's wait for time that is left over.
-        caller.check_challenge(pass).ok()?;
-        self.catch_up_with_host(&caller.reads, hurried).await?;
         caller.verify(pass).ok()?;
         self.learn_members(&caller.reads).await?;
+        self.catch_up_with_host(&caller.reads, hurried).await?;
         let admitted = self.admit_member(caller, pass)?;
         caller.note_admitted(self.group, pass.key);
         Some(admitted)
@@ -91,7 +90,9 @@ impl Feed {
         let State::Open(open) = &*self.state.read() else {
             return None;
         };
-        let is_sound = !self.lease.is_over() && caller.check_credentials().is_ok();
+        let is_sound = self.mirror.has_members.load(Acquire)
+            && !self.lease.is_over()
+            && caller.check_credentials().is_ok();
         let (roster, revoked) = (
             self.mirror.roster.read(),
             &caller.reads.passes.revoked_devices,
@@ -101,7 +102,7 @@ impl Feed {
 
     /// Waits until the roster is whole, unless a try to fetch it fails.
     async fn learn_members(self: &Arc<Self>, reads: &Arc<Reads>) -> Option<()> {
-        if self.mirror.roster.read().is_whole() {
+        if self.mirror.has_members.load(Acquire) {
             return Some(());
         }
         let (feed, reads) = (self.clone(), reads.clone());
@@ -113,10 +114,9 @@ impl Feed {
     }
 
     async fn fetch_members(&self, reads: &Reads) -> Result<(), Problem> {
-        if self.mirror.roster.read().is_whole() {
+        if self.mirror.has_members.load(Acquire) {
             return Ok(());
         }
-        let mut oldest = Seq::MAX;
         for from in (0..).step_by(limits::CALL_ITEMS) {
             let get = GetMembers {
                 group: self.group,
@@ -127,18 +127,17 @@ impl Feed {
             };
             let reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Feeds);
             let found = GetMembers::output(reply.await?.into_inner())?;
-            // A group whose seal has yet to begin shows nothing else of its loss.
-            if found.stale || found.sealed {
+            if found.stale {
                 return Err(access::unconfirmed());
             }
-            oldest = oldest.min(found.seq);
             let is_last = found.members.len() < limits::CALL_ITEMS;
-            self.mirror.roster.write().learn(found);
+            let mut roster = self.mirror.roster.write();
+            found.members.into_iter().for_each(|row| roster.put(row));
             if is_last {
                 break;
             }
         }
-        self.mirror.roster.write().finish(oldest);
+        self.mirror.has_members.store(true, Release);
         Ok(())
     }
 }

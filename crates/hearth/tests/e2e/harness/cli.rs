@@ -4,8 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use hearth_home::Client;
-use hearth_home::api::{self, Change};
+use hearth_home::api::{self, Change, Client};
 use serde_json::Value;
 
 use super::{HEARTH, PATIENCE, eventually};

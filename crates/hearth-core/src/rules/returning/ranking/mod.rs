@@ -12,7 +12,6 @@
 mod anew;
 mod contest;
 mod deeds;
-mod disowned;
 mod heirs;
 mod lapses;
 mod past;
@@ -26,7 +25,6 @@ use std::collections::BTreeMap;
 pub(in crate::rules) use self::anew::note_resumption;
 pub(super) use self::contest::Contest;
 use self::contest::Setters;
-pub(in crate::rules) use self::disowned::hiding;
 pub(super) use self::past::Stamp;
 pub use self::past::{Past, PastOf};
 pub(super) use self::value::{Value, severity};

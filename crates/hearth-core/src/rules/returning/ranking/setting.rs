@@ -220,9 +220,7 @@ impl<L: Ledger> Case<'_, L> {
                     Some(member) => member,
                     None => self.active_since(ranking, did, winner)?,
                 };
-                let effect = self.own_again(member)?;
-                self.expel(ranking, winner)?;
-                Ok(effect)
+                self.own_again(member)
             }
             (&Subject::Holding(id, did), &Value::Forbids(is_withheld)) => {
                 let role = self.needs_role(id)?;
