@@ -1,7 +1,5 @@
 # The journal
 
-**The pages on the beat, the two gates, vouching, search and hosting describe code that is [set aside](experiments/one-round/README.md).**
-
 Each page records one decision: the problem, the options with their numbers, and what failed. A page describes its own time, and the [manual](../docs/README.md) describes the present.
 [`bugs/`](bugs) has notes on single bugs, and [`experiments/`](experiments) has scripts and the code of designs that lost.
 

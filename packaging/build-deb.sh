@@ -15,13 +15,13 @@ hearth=$root/usr/bin/hearth
 install -Ds "${program:-$target/release/hearth}" "$hearth"
 (
   cd packaging/debian
-  install -Dm644 -t "$root/usr/lib/systemd/system" hearth-{server,relay,backup}.service
+  install -Dm644 -t "$root/usr/lib/systemd/system" hearth-{host@,server,relay,backup}.service
   install -Dm644 -t "$root/usr/lib/systemd/user" hearth-home.service
   install -Dm644 hearth.sysusers "$root/usr/lib/sysusers.d/hearth.conf"
   install -Dm644 hearth.sysctl "$root/usr/lib/sysctl.d/30-hearth.conf"
-  install -Dm644 -t "$root/etc/hearth" relay.env backup.env
+  install -Dm644 -t "$root/etc/hearth" host.env relay.env backup.env
   install -D -t "$root/DEBIAN" postinst prerm postrm
-  printf '/etc/hearth/%s.env\n' relay backup >"$root/DEBIAN/conffiles"
+  printf '/etc/hearth/%s.env\n' host relay backup >"$root/DEBIAN/conffiles"
 )
 doc=$root/usr/share/doc/hearth
 install -Dm644 -t "$doc" packaging/debian/copyright README.md CHANGELOG.md

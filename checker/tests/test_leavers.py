@@ -76,5 +76,5 @@ BENT = {
 @pytest.mark.parametrize("name", ALLOWED | BENT)
 def test_a_leaver_is_given(name: str) -> None:
     story = Story((ALLOWED | BENT)[name])
-    Access(story).check()
+    Access(story, None).check()
     assert list(story.report.broken) == [Promise.PRIVACY] * (name in BENT)

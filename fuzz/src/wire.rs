@@ -58,7 +58,7 @@ pub fn following(how: Following, messages: &[&[u8]]) -> Client {
 
 fn hello() -> ServerMessage {
     let challenge = Blob::from([&[0; 8][..], &SAMPLE.host.public().0].concat());
-    let (session, urls) = (Some(Hash([1; 32])), vec![ANY_PROXY.into()]);
+    let (session, urls) = (Some(Hash([1; 32])), vec!["wss://example.org".into()]);
     let (approach, keys) = (Approach { session, urls }, vec![PublicKey([2; 32])]);
     ServerMessage::Hello(Hello {
         lag_ms: Some(40),
@@ -70,7 +70,7 @@ fn hello() -> ServerMessage {
         warrant: None,
         revoked: Vec::new(),
         node: None,
-        pieces: false,
+        pieces: true,
         polls: true,
         lookups: true,
         signs_heads: true,

@@ -7,7 +7,7 @@ root=$(mktemp -d)
 trap 'rm -rf --one-file-system "$root"' EXIT
 chmod 755 "$root"
 
-debootstrap --variant=minbase --include=systemd-sysv,libpam-systemd,dbus,dbus-user-session,curl,jq \
+debootstrap --variant=minbase --include=systemd-sysv,libpam-systemd,dbus,dbus-user-session,curl,jq,openssl \
   "$(sed -n 's/^VERSION_CODENAME=//p' /etc/os-release)" "$root" >/dev/null
 cp -r "$(dirname "$0")" "$root/opt/try"
 cp "$package" "$root/opt/try/hearth.deb"

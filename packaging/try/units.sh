@@ -54,7 +54,21 @@ eventually last_post "Saltmarsh Makers" '.text == "again"' b
 systemctl stop hearth-{server,relay,backup}
 [[ $(systemctl show --value --property Result hearth-{server,relay,backup} | xargs) = "success success success" ]]
 
+# A community, with a certificate of its own and ports beside the node's.
+openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem -out chain.pem \
+  -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:FALSE 2>/dev/null
+install -o hearth-host -m 600 key.pem chain.pem /etc/hearth/
+echo 'OPTIONS="--tls-certificate /etc/hearth/chain.pem --tls-key /etc/hearth/key.pem \
+  --node 127.0.0.1:7720,127.0.0.1:7721,127.0.0.1:7722"' >/etc/hearth/host.env
+systemctl enable --now hearth-host@localhost
+has_links() { journalctl --unit hearth-host@localhost --output cat | grep 'https://localhost/join'; }
+eventually has_links
+curl -fsS --cacert chain.pem https://localhost/ https://localhost/xrpc/example.hearth.describeServer >/dev/null
+systemctl restart hearth-host@localhost
+eventually hearth --home /var/lib/hearth-host/home post localhost general hello
+
 systemctl start hearth-server
 dpkg --purge hearth
 [[ $(systemctl is-active hearth-server) = inactive && -d /var/lib/hearth/data/wal ]]
+[[ $(systemctl is-active hearth-host@localhost) = inactive && -d /var/lib/hearth-host/home ]]
 echo "the package and its units work"

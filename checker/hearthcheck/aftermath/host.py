@@ -2,15 +2,12 @@
 
 import asyncio
 import re
-import tomllib
 from contextlib import suppress
 from random import Random
 from time import time
 
-from nacl.signing import SigningKey
-
 from ..check.facts import entries_in
-from ..model.formats import Device, Map, base32, decode, did_of, encode, unbase32
+from ..model.formats import Map, base32, decode, encode, unbase32
 from ..run.cluster import Cluster, until
 from ..run.connection import LOST, Caller, Connection
 from .devices import PAGE, Home, post_facts, standing
@@ -34,9 +31,7 @@ class Host:
 
     def __init__(self, cluster: Cluster, record: Record) -> None:
         self.cluster, self.record = cluster, record
-        pass_ = tomllib.loads((cluster.folder / "relay.toml").read_text())
-        host, seed, grant = (unbase32(pass_[field]) for field in ("host", "seed", "grant"))
-        self._operator = Caller.of(Device(did_of(host), SigningKey(seed), grant))
+        self._operator = cluster.operator()
         self.turn = asyncio.Lock()
         """Held while the logs are read, and from a disaster until the next era has begun."""
 

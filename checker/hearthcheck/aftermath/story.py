@@ -79,6 +79,8 @@ class Story:
         """When the last calm began in which views were taken."""
         self._given_up_at: float | None = None
         """When absent devices were given up, or 0 if there proved to be none."""
+        self._phrases: dict[Home, tuple[Home, str]] = {}
+        """For each paired device, the one with its root key, and the phrase until that is given."""
 
     async def run(self) -> None:
         log.info("%s; never returning: %s", self.disasters, self.absent)
@@ -216,6 +218,7 @@ class Story:
             if post := await self.play.post(group, old):
                 await self.play.retract(group, post)
         await new.ask("accept-pairing", code=code, name="me")
+        self._phrases[new] = old, (await old.ask("show-phrase"))["phrase"]
         await new.identify()
         await new.borrow_key(self.play.groups[0].id)
         self.people.append(new)
@@ -426,9 +429,24 @@ class Story:
         await self._take_states()
         await asyncio.gather(*map(take_views, homes))
         self._viewed_in = ending.calm
+        if await self._give_phrases(ending):
+            return False
         return lengths == await self._lengths() and (
             overdue or not any(check_views(Facts(self.record)))
         )
+
+    async def _give_phrases(self, ending: Ending) -> bool:
+        """Does as a device says, once, but only if no server with the root key can vouch for it."""
+        before = len(self._phrases)
+        for home, (old, phrase) in list(self._phrases.items()):
+            views = ending.views.get(home.name, {})
+            asking = [it for it in views if "group confirm" in str(views[it].get("error"))]
+            if asking and (old.revoked or not old.online):
+                log.info("%s is given the phrase", home.name)
+                del self._phrases[home]
+                with suppress(Refused):  # The next views show what came of it.
+                    await home.ask("confirm-owner", group=asking[0], phrase=phrase)
+        return len(self._phrases) < before
 
     async def _lengths(self) -> list[int]:
         async with self.host.turn:

@@ -37,7 +37,7 @@ def check_group(history: History, facts: Facts) -> None:
     logs.check(facts, history.servers)
     timing.check(facts, history.outages)
     summaries.check(facts)
-    Access(facts).check()
+    Access(facts, history.survived.get(facts.group)).check()
     replay = Replay(facts)
     Decisions(facts, replay).plan()
     Seals(facts, replay, history.survived.get(facts.group)).plan()

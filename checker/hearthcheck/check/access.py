@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from math import inf
 
 from ..history import Call, Request
-from ..model.formats import Map, choice, cid_of, decode
+from ..model.formats import Map, choice, cid_of, decode, did_of
+from ..model.seal import step_of, take_step
 from .facts import Facts, describe, frames_of, header
 from .report import Promise
 
@@ -14,9 +15,38 @@ OFFER_FIELDS = {"seq", "stale", "epoch", "bodies", "parts"}
 """All that the reply to someone who has gone may have."""
 
 
+def reopening(facts: Facts, survived: int | None) -> tuple[float, set[str]]:
+    """The entry from which no seal doubts a reader, and the members whom it awaited until then."""
+    if survived is None:
+        return 0, set()
+    core: Map = {}
+    awaited: set[str] = set()
+    for entry in facts.log[survived:]:
+        if step := step_of(entry.effect):
+            take_step(core, entry.seq, entry.author, step)
+            if "seal" not in core or core["seal"]["ended"]:
+                return entry.seq, awaited
+            awaited |= {it["did"] for it in core["seal"]["awaited"]}
+    return inf, awaited
+
+
+def trusting(facts: Facts, survived: int | None) -> dict[str | None, float]:
+    """The entry from which each member's devices need no vouching. `None` stands for everyone."""
+    since: dict[str | None, float] = {None: 0 if survived is None else inf}
+    for entry in reversed([] if survived is None else facts.log[survived:]):
+        if entry.effect.get("standing", {}).get("to") == "active":
+            since[entry.effect["standing"]["did"]] = entry.seq
+        elif "devices" in (step_of(entry.effect) or {}).get("ended", {}).get("waive", {}):
+            since[None] = entry.seq
+    return since
+
+
 class Access:
-    def __init__(self, facts: Facts) -> None:
+    def __init__(self, facts: Facts, survived: int | None) -> None:
+        """`survived` is the last entry from before the epoch, if there was a disaster."""
         self.facts = facts
+        self._reopened, self._awaited = reopening(facts, survived)
+        self._trusted = trusting(facts, survived)
         kinds = {"found", "profile", "standing", "revokeKey"}
         self._changes = [entry for entry in facts.log if kinds & entry.effect.keys()]
         self._spans: dict[tuple[str | None, bytes | None], list[Span]] = {}
@@ -112,6 +142,11 @@ class Access:
             cids.append(call.input["post"]["cid"])
         return int(max(*seqs, *(self._pinned_at.get(cid.value, 0) for cid in cids)))
 
+    def is_unvouched(self, request: Request, seq: float) -> bool:
+        """No root key vouches in a run, so after a loss a device needs a new join or a waiver."""
+        is_device = request.key is not None and did_of(request.key) != request.author
+        return is_device and seq < min(self._trusted[None], self._trusted.get(request.author, inf))
+
     def check_served(
         self, request: Request, since: float, received: float, seq: int, may_lag: bool
     ) -> None:
@@ -123,6 +158,9 @@ class Access:
         first, last = self.facts.at_least(since), self.facts.at_most(received)
         spans = [span for span in self.spans(request.author, request.key) if first < span[1]]
         spans += self.spans(None, None) if may_lag else []
+        is_doubted = last < self._reopened and request.author not in self._awaited
+        if is_doubted or self.is_unvouched(request, last):
+            spans = self.spans(None, None)
         right = any(start <= last and seq <= end for start, end in spans)
         what = "{} served up to {} to {}, whose rights are {}; {} was known"
         about = (describe(request), seq, request.author, self.spans(request.author, request.key))
@@ -135,6 +173,7 @@ class Access:
             return
         is_shut_out = self.facts.may_recall_revoking(request.author, request.key)
         first, last = self.facts.at_least(request.sent), self.facts.at_most(received)
+        is_shut_out |= first < self._reopened or self.is_unvouched(request, first)
         spans = self.spans(None, None) if is_shut_out else self.spans(request.author, request.key)
         wrong = error == "NotFound" or any(start <= first and last < end for start, end in spans)
         what = "{} said {} to {}, whose rights are {}; {} was known"

@@ -32,7 +32,8 @@ def take_step(core: Map, seq: int, author: str, step: Map) -> None:
     name, fields = choice(step)
     if name == "waits":
         core.setdefault("seal", fields | {"ended": None, "awaited": [], "missing": []})
-    seal = core["seal"]
+    if not (seal := core.get("seal")):
+        return
     gone: list[Map] = []
     match name:
         case "waits":

@@ -1,6 +1,7 @@
 """A real personal server that sets a busy group aside, again and again, while faults strike.
 
-See "Busy groups" in docs/personal-server.md. It has no peers, and is read only when it must be.
+See "Busy groups" in docs/internals/personal-server.md.
+It has no peers, and is read only when it must be.
 """
 
 import asyncio

@@ -7,14 +7,17 @@ import secrets
 import signal
 import socket
 import subprocess
+import tomllib
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from itertools import count, cycle, product
 from pathlib import Path
 
-from ..model.formats import Map, base32
-from .connection import LOST, World
+from nacl.signing import SigningKey
+
+from ..model.formats import Device, Map, base32, did_of, unbase32
+from .connection import LOST, Caller, World
 from .links import Links
 from .tls import Certificate
 
@@ -151,6 +154,12 @@ class Cluster:
         self.certificate = Certificate(self.folder, self._network)
         self.flags = [*self.flags, *self.certificate.flags]
         return self.certificate.file
+
+    def operator(self) -> Caller:
+        """A relay's credentials read every group, whomever a seal keeps out."""
+        pass_ = tomllib.loads(self._relay_credentials.read_text())
+        host, seed, grant = (unbase32(pass_[field]) for field in ("host", "seed", "grant"))
+        return Caller.of(Device(did_of(host), SigningKey(seed), grant))
 
     def url(self, address: str) -> str:
         return f"{'wss' if self.certificate else 'ws'}://{address}"

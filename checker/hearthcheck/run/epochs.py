@@ -14,7 +14,7 @@ from ..history import Feed, History
 from ..model.formats import Map, base32, post_uri
 from .cluster import Node, Stuck, until
 from .community import Community
-from .connection import LOST, Caller, Connection
+from .connection import LOST, Connection
 from .faults import Faults, restore_copy, roll_back_unseen, wipe
 from .following import Follower
 from .readers import CALL_IDS
@@ -115,9 +115,7 @@ class Disaster:
         feeds = (feed for feed in self.before.feeds if feed.final and feed.group == community.group)
         _, newest = frames_of(next(feeds))[-1]
         await line.send("seen", newest["header"])
-        return await line.follow(
-            Caller.of(community.members[0].root), community.group, community.seq
-        )
+        return await line.follow(self.cluster.operator(), community.group, community.seq)
 
     async def _recover(self) -> bool:
         try:
@@ -152,7 +150,7 @@ class Disaster:
             writers.send(community, drafts)
         await asyncio.sleep(SEALED_S)
         for number, community in enumerate(writers.communities):
-            await end_seal(writers, community, self.cluster if number == 1 else None)
+            await end_seal(writers, community, self.cluster, is_operated=number == 1)
         await writers.drain("the verdicts on edits that were lost")
 
     async def _is_told(self, server: str, community: Community) -> bool:
@@ -190,12 +188,12 @@ class Disaster:
         return set(kept)
 
     async def _look_up(self, community: Community, ids: list[bytes]) -> dict[bytes, Map]:
-        founder, verdicts = Caller.of(community.members[0].root), {}
+        operator, verdicts = self.cluster.operator(), {}
 
         async def ask(some: list[bytes]) -> bool:
             with suppress(*LOST):
                 async with self.world.apart().connect(self.cluster.nodes[0].name) as line:
-                    call = await line.call(founder, "getVerdicts", community.group, ids=some)
+                    call = await line.call(operator, "getVerdicts", community.group, ids=some)
                 if call.output and not call.output["stale"]:
                     verdicts.update({row["id"]: row["verdict"] for row in call.output["verdicts"]})
                     return True

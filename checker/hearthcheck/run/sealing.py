@@ -12,27 +12,39 @@ from .writers import Writers
 log = logging.getLogger(__name__)
 
 
-async def end_seal(writers: Writers, community: Community, operated: Cluster | None) -> None:
+async def end_seal(
+    writers: Writers, community: Community, cluster: Cluster, is_operated: bool
+) -> None:
     """An operator first ends it and then waives, and edits that waited pass in between."""
     has_begun = False
 
     async def is_gone() -> bool:
         nonlocal has_begun
         with suppress(*LOST):
-            line, founder = await writers.line(), Caller.of(community.members[0].root)
-            output = (await line.call(founder, "getGroup", community.group)).output
+            # The checks see what a member is told. The operator's own look is not on record.
+            member = Caller.of(community.members[-1].root)
+            await (await writers.line()).call(member, "getGroup", community.group)
+            async with cluster.world.apart().connect(cluster.nodes[0].name) as line:
+                output = (await line.call(cluster.operator(), "getGroup", community.group)).output
             if not output or output["stale"]:
                 return False
-            if (seal := output["core"].get("seal")) and operated:
-                await give_up(writers, community, seal, operated)
+            if (seal := output["core"].get("seal")) and is_operated:
+                await give_up(writers, community, seal, cluster)
             elif seal:
                 await report(writers, community, seal)
             has_begun |= bool(seal)
             return has_begun and not seal
         return False
 
-    log.info("  ending a seal by %s", "the operator" if operated else "reports")
+    async def waives_devices() -> bool:
+        with suppress(Stuck):
+            await cluster.operate("unseal", base32(community.group), "--devices")
+            return True
+        return False
+
+    log.info("  ending a seal by %s", "the operator" if is_operated else "reports")
     await until(is_gone, "a seal to begin and end")
+    await until(waives_devices, "the operator to waive the members' devices")
 
 
 async def report(writers: Writers, community: Community, seal: Map) -> None:

@@ -94,5 +94,7 @@ pub const PAGE_REACTORS: usize = 1 << 16;
 pub const FRESH_MS: u64 = 10_000;
 /// A client that is given no credit keeps quiet for at least this long, unless it is given some.
 pub const QUIET_MS: u64 = 8_000;
+/// A backlog of up to this many edits is short, and is served before long ones.
+pub const SHORT_BACKLOG_EDITS: usize = 16;
 /// If a resting group has gained more entries than this since the last poll, their frames wait for the next.
 pub const FLOOD_ENTRIES: u64 = 1_000;

@@ -43,6 +43,8 @@ pub(crate) struct Terms {
     pub(crate) brings_traffic: bool,
     /// Whether it does so while a wave of servers is connecting, since a member who writes must wait for their server's connection.
     pub(crate) yields_to_wave: bool,
+    /// Whether it does so while backlog is held back.
+    pub(crate) yields_to_backlog: bool,
 }
 
 const READS: Terms = Terms {
@@ -54,6 +56,7 @@ const READS: Terms = Terms {
     debt: Duration::from_millis(20),
     brings_traffic: false,
     yields_to_wave: false,
+    yields_to_backlog: false,
 };
 
 /// Its least share is 1,000 edits a second for each core. An edit costs from 5 to 200 µs of idle time.
@@ -66,6 +69,7 @@ const BACKLOG: Terms = Terms {
     debt: Duration::from_micros(12_800),
     brings_traffic: true,
     yields_to_wave: true,
+    yields_to_backlog: false,
 };
 
 impl Class {
@@ -101,8 +105,11 @@ impl Class {
                 ..READS
             },
             Self::Backlog => BACKLOG,
+            // One piece may search a whole group, and what it cannot owe would be free.
             Self::Upkeep => Terms {
                 least: 0.025,
+                debt: Duration::from_millis(150),
+                yields_to_backlog: true,
                 prices: (0.1, 4.0),
                 doubling: Duration::from_millis(3),
                 ..READS

@@ -26,7 +26,7 @@ use signs::Signs;
 /// The system adds up the threads' time only about this often.
 const READING: Duration = Duration::from_millis(4);
 /// The least share of backlog begins to grow once it has been held back for this long, and ends growing then.
-const AGEING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(50));
+const AGEING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(30));
 /// By then it is this many times as large.
 const AGED_SHARES: f64 = 4.5;
 /// Backlog that has had all it asked for during this long is no longer held back.
@@ -156,17 +156,18 @@ impl Scheduler {
     fn cores_for(&self, class: Class) -> f64 {
         let (now, terms, signs) = (self.filled.0, class.terms(), &self.signs);
         let gives_way = terms.brings_traffic && signs.is_congested(now)
-            || terms.yields_to_wave && signs.is_in_wave(now);
+            || terms.yields_to_wave && signs.is_in_wave(now)
+            || terms.yields_to_backlog && self.held_back.is_some();
+        let (aged, room) = match class {
+            Class::Backlog => (self.ageing(), signs.network_room),
+            Class::Prompt => (1.0, signs.network_room),
+            _ => (1.0, 1.0),
+        };
         let bought = match gives_way {
             true => 0.0,
             false => signs.idle / terms.price(signs.lateness(now)),
         };
-        let (least, room) = match class {
-            Class::Backlog => (terms.least * self.ageing(), signs.network_room),
-            Class::Prompt => (terms.least, signs.network_room),
-            _ => (terms.least, 1.0),
-        };
-        bought.min(terms.greatest).max(least) * room * self.cores
+        bought.min(terms.greatest).max(terms.least * aged) * room * self.cores
     }
 
     /// A storm's first seconds belong to its handshakes, retractions and views. One that lasts gets ever more, or

@@ -114,6 +114,19 @@ fn the_least_share_of_backlog_grows_while_a_storm_lasts_and_is_as_before_for_the
 }
 
 #[test]
+fn upkeep_keeps_to_its_least_share_while_backlog_waits_and_pays_for_a_long_piece() {
+    let upkeep = |it: &mut Scheduler| {
+        it.charge_edits(1_000);
+        it.grant_edits();
+        let is_due = it.wait(Class::Upkeep).is_none();
+        is_due.then(|| it.charge(Class::Upkeep, 100 * MS))?;
+        Some(100 * MS)
+    };
+    let part = Node::new(1.0, Duration::ZERO).part(40, upkeep);
+    assert_near(part, Class::Upkeep.terms().least);
+}
+
+#[test]
 fn a_full_network_cuts_backlog_and_spaces_views_but_no_check_of_access() {
     let mut node = Node::new(0.1, Duration::ZERO);
     node.scheduler.note_network(0.1);

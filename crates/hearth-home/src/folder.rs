@@ -4,6 +4,7 @@
 //! home.db    members, records, the outbox and views
 //! keys/      one file for each secret key
 //! api.json   where the running server listens, and its credential; locked while it does
+//! draft.db   a second database, during a backup or a restore
 //! lock       held while a server runs
 //! ```
 
@@ -41,8 +42,22 @@ impl Folder {
         self.0.join("home.db")
     }
 
+    pub(crate) fn draft(&self) -> PathBuf {
+        self.0.join("draft.db")
+    }
+
+    /// The room on its disk.
+    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.0)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     pub(crate) fn proxy_socket(&self) -> PathBuf {
         self.0.join("web.sock")
+    }
+
+    pub(crate) fn search(&self) -> PathBuf {
+        self.0.join("search")
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

@@ -3,16 +3,21 @@
 //! A member's root key is their identity, and only grants and revokes device keys. It can be
 //! written down as 24 words and taken off the server, which goes on signing with its device key.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bip39::Mnemonic;
 use hearth_core::{Hash, PublicKey, SecretKey};
 
 use crate::Error;
 use crate::folder::{private, sync_folder};
+
+/// How long a key's file may be unreadable while it is written or erased.
+const WRITING_TIME: Duration = Duration::from_secs(1);
 
 /// The 32 random bytes that a key is made from.
 #[derive(Clone)]
@@ -75,16 +80,53 @@ impl KeyFiles {
     /// Stores keys, durably.
     pub(crate) async fn save(&self, seeds: Vec<Seed>) -> Result<(), Error> {
         let files = self.clone();
-        blocking(move || {
-            for seed in seeds {
-                let path = files.path(seed.key().public());
-                let mut file = private().open(path)?;
-                file.write_all(format!("{}\n", seed.text()).as_bytes())?;
-                file.sync_all()?;
+        blocking(move || files.save_now(seeds)).await
+    }
+
+    /// The same, on this thread.
+    pub(crate) fn save_now(&self, seeds: Vec<Seed>) -> std::io::Result<()> {
+        for seed in seeds {
+            let mut file = private().open(self.path(seed.key().public()))?;
+            file.write_all(format!("{}\n", seed.text()).as_bytes())?;
+            file.sync_all()?;
+        }
+        sync_folder(&self.0)
+    }
+
+    /// Every secret that is here, which must include those that are `needed`. Any other may be half written or erased
+    /// just now, and is then read again.
+    pub(crate) fn all(&self, needed: &[PublicKey]) -> Result<Vec<Seed>, Error> {
+        let named = |file: fs::DirEntry| {
+            file.file_name()
+                .to_str()?
+                .strip_suffix(".key")?
+                .parse()
+                .ok()
+        };
+        let mut keys =
+            BTreeSet::<PublicKey>::from_iter(fs::read_dir(&self.0)?.flatten().filter_map(named));
+        keys.extend(needed);
+        let mut seeds = Vec::new();
+        for key in keys {
+            let again = |_| {
+                std::thread::sleep(WRITING_TIME);
+                self.load(key)
+            };
+            // A crash can leave an empty file, which never held a key.
+            let is_empty = || fs::metadata(self.path(key)).is_ok_and(|it| it.len() == 0);
+            match self
+                .load(key)
+                .or_else(again)
+                .or_else(|it| is_empty().then_some(None).ok_or(it))?
+            {
+                Some(seed) => seeds.push(seed),
+                None if needed.contains(&key) => {
+                    return Err(Error::NotFound(format!("keys/{key}.key is missing")));
+                }
+                None => {}
             }
-            sync_folder(&files.0)
-        })
-        .await
+        }
+        Ok(seeds)
     }
 
     /// The secret of `key`, if it is here.

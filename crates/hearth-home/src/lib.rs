@@ -2,11 +2,14 @@
 //! durable outbox until each has a verdict, and keeps views of their groups. It works with no
 //! network, and catches up by itself.
 //!
-//! A request comes in through the local [`api`]. A write is turned into an edit (`writes`), synced
-//! to disk (`store`), and only then handed (`outbox`) to the `connection`, which brings back verdicts
-//! and entries (`following`). After the host has lost data, edits are sent again (`returning`).
-//! A read (`views`) asks the host to confirm the view before it answers. Other personal
-//! servers are met in `peers`, and browsers in `web`.
+//! A request comes in through the local [`api`] (`routes`) or from a browser (`web`). A write is turned into
+//! an edit (`writes`), signed and synced to disk (`accepting`, `store`), and only then handed (`outbox`) to the
+//! `link`. The `driver` brings back verdicts and entries (`following`). A read (`views`) asks the host to
+//! confirm the view before it answers. After the host has lost data, edits are sent again (`returning`).
+//! Other personal servers are met in `peers`.
+//!
+//! The parts depend one way, in the order of `.ci/layers.toml`. Each holds only the parts that it uses, and
+//! `home` puts them together.
 //!
 //! A panic ends a personal server, so no code may index or unwrap without saying why that cannot fail.
 
@@ -22,24 +25,37 @@
     )
 )]
 
+mod accepting;
 pub mod api;
+mod backup;
+mod client;
+mod clock;
 mod connection;
+mod driver;
 mod error;
 mod fence;
 mod folder;
 mod following;
 mod home;
 mod keys;
+mod link;
 mod members;
+mod monitoring;
 mod outbox;
 mod owning;
 mod peers;
+mod reach;
 mod returning;
+mod routes;
+mod search;
 mod serve;
 mod store;
+mod tasks;
 mod views;
 mod web;
 mod writes;
 
+pub use backup::restore;
+pub use client::{Client, Follower};
 pub use error::Error;
 pub use serve::HomeArgs;

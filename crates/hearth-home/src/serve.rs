@@ -4,6 +4,7 @@ use std::io::{Write, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::serve::ListenerExt;
@@ -14,15 +15,17 @@ use hearth_core::{Hash, PublicKey};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::api::routes;
-use crate::connection::Link;
 use crate::folder::{Contact, Folder};
 use crate::home::Home;
 use crate::keys::KeyFiles;
-use crate::peers::{PeerArgs, Peers};
+use crate::link::Link;
+use crate::peers::PeerArgs;
+use crate::reach::Reach;
+use crate::search::Room;
 use crate::store::settings::{self, Host};
 use crate::store::{Database, groups};
-use crate::web::{self, Origin, Site, Way};
+use crate::web::{self, App, Origin, Site, Way};
+use crate::{backup, monitoring, routes};
 
 /// Requests share one connection and one database, so more threads would only wait.
 const THREADS: usize = 4;
@@ -44,11 +47,6 @@ pub struct HomeArgs {
     /// Trust the system's certificates again
     #[arg(long, conflicts_with = "ca")]
     system_ca: bool,
-    /// Connect to a host of an earlier release, whose servers cannot fully prove who they are. Give this
-    /// once, and only on the operator's word
-    // It is off since whoever holds a revoked relay's certificate could pose as such a release (journal/who-answers.md).
-    #[arg(long)]
-    older_host: bool,
     /// Where the web app and the local API listen; it must be a loopback address. Port 0 is the
     /// one of last time if that is free, or else any
     #[arg(long, default_value = "127.0.0.1:0", value_name = "IP:PORT")]
@@ -59,6 +57,10 @@ pub struct HomeArgs {
     /// The Unix socket that the proxy forwards to [default: web.sock, in the server's folder]
     #[arg(long, value_name = "FILE", requires = "web_origin")]
     proxy_socket: Option<PathBuf>,
+    /// How much disk the search indexes of all groups may take. With 0, a search covers only the
+    /// posts that are held anyway
+    #[arg(long, default_value_t = 1024, value_name = "MIB")]
+    search_quota: u16,
     /// How many pages a view keeps that nobody has lately asked for. Tests make it small
     #[arg(long, hide = true, value_name = "N")]
     view_pages: Option<usize>,
@@ -77,6 +79,9 @@ impl HomeArgs {
         let folder = Folder::at(path);
         let cannot = || format!("cannot use the folder {}", path.display());
         let lock = folder.claim().with_context(cannot)?;
+        if let Err(error) = backup::erase_draft(&folder.draft()) {
+            tracing::error!("could not erase what a backup has left: {error}");
+        }
         let db = Database::open(&folder.database()).with_context(cannot)?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
@@ -120,17 +125,38 @@ impl HomeArgs {
         new_servers.retain(|it| !remembered.servers.contains(&it.to_string()));
         let host = self.host(&db, remembered).await?;
         let network = host.network()?;
-        let (peers, door) = Peers::open(self.peers).await?;
+        let (door, endpoint) = self.peers.listen().await?.unzip();
         let entrance = web::entrance().await.filter(|_| self.web_origin.is_none());
         let entrance_address = entrance.as_ref().map(TcpListener::local_addr).transpose()?;
         let site = Site::new(address, browser_port, entrance_address, self.web_origin);
         listeners.extend(entrance);
-        let mut link = Link::new(host, network, peers.quota());
+        let mut link = Link::new(host, network, self.peers.quota());
         link.view_room.pages = self.view_pages.unwrap_or(link.view_room.pages);
-        let home = Home::open(db, KeyFiles(folder.keys()), link, peers, site).await?;
-        tokio::spawn(home.clone().check_addresses(new_servers));
-        let methods = routes::router(home.clone(), token);
-        let routes = |way| web::around(home.clone(), methods.clone(), way);
+        let reach = Reach {
+            endpoint,
+            page_origin: site.page_origin().into(),
+            fence: self.peers.fence(),
+        };
+        let index_room = Room {
+            folder: folder.search(),
+            size_bytes: u64::from(self.search_quota) << 20,
+        };
+        let home = Home::open(db, KeyFiles(folder.keys()), link, reach, index_room).await?;
+        let app = Arc::new(App {
+            home,
+            site,
+            folder: folder.clone(),
+        });
+        tokio::spawn(app.driver.clone().check_addresses(new_servers));
+        let methods = routes::router(app.clone(), token);
+        let routes = |way| {
+            web::around(
+                app.clone(),
+                methods.clone(),
+                monitoring::router(app.clone(), way),
+                way,
+            )
+        };
         let ports = listeners.into_iter().map(|listener| {
             let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
             axum::serve(listener, routes(Way::Port))
@@ -147,36 +173,37 @@ impl HomeArgs {
         });
         tokio::select! {
             served = &mut api => drop(served?),
-            ended = tokio::spawn(home.clone().run_link()) => ended?,
-            ended = tokio::spawn(home.clone().keep_saving()) => ended?,
-            ended = tokio::spawn(home.clone().keep_running_errands()) => ended?,
-            ended = tokio::spawn(home.clone().keep_attesting()) => ended?,
-            ended = tokio::spawn(home.clone().keep_proving()) => ended?,
-            ended = tokio::spawn(home.clone().keep_asking_again()) => ended?,
-            ended = tokio::spawn(home.clone().keep_heeding_summons()) => ended?,
-            ended = tokio::spawn(home.clone().keep_witnessing()) => ended?,
-            ended = tokio::spawn(home.clone().keep_checking_devices()) => ended?,
-            ended = tokio::spawn(home.clone().keep_returning()) => ended?,
-            ended = tokio::spawn(home.clone().keep_reviewing_waits()) => ended?,
-            ended = tokio::spawn(home.clone().keep_knocking()) => ended?,
-            ended = tokio::spawn(home.clone().keep_sweeping()) => ended?,
-            ended = tokio::spawn(home.clone().keep_undoing()) => ended?,
-            ended = tokio::spawn(home.clone().keep_releasing_textless()) => ended?,
-            ended = tokio::spawn(home.clone().keep_spreading_revocations()) => ended?,
-            ended = tokio::spawn(home.clone().keep_warming()) => ended?,
-            ended = tokio::spawn(home.clone().keep_confirming()) => ended?,
-            ended = tokio::spawn(home.clone().keep_offering()) => ended?,
-            ended = tokio::spawn(home.clone().keep_checking_guesses()) => ended?,
-            ended = tokio::spawn(home.clone().keep_merging()) => ended?,
-            ended = tokio::spawn(home.clone().keep_notifying()) => ended?,
-            ended = tokio::spawn(home.clone().keep_syncing()) => ended?,
-            ended = tokio::spawn(home.clone().keep_answering(door)) => ended?,
+            ended = tokio::spawn(app.driver.clone().run_link()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_saving()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_running_errands()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_attesting()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_proving()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_asking_again()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_heeding_summons()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_witnessing()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_checking_devices()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_returning()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_reviewing_waits()) => ended?,
+            ended = tokio::spawn(app.views.clone().keep_knocking()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_sweeping()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_catching_up()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_undoing()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_releasing_textless()) => ended?,
+            ended = tokio::spawn(app.owning.clone().keep_spreading_revocations()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_warming()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_confirming()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_offering()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_checking_guesses()) => ended?,
+            ended = tokio::spawn(app.writes.clone().keep_merging()) => ended?,
+            ended = tokio::spawn(app.clone().keep_notifying()) => ended?,
+            ended = tokio::spawn(app.peers.clone().keep_syncing()) => ended?,
+            ended = tokio::spawn(app.peers.clone().keep_answering(door)) => ended?,
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
         // The port is held until nobody is told to use it.
         drop(announced);
-        Ok(home.save(true).await?)
+        Ok(app.driver.save(true).await?)
     }
 
     /// What was remembered of the host, changed by what was given.
@@ -196,9 +223,6 @@ impl HomeArgs {
         if !self.servers.is_empty() {
             host.servers = self.servers.iter().map(Address::to_string).collect();
             host.is_fenced = false;
-        }
-        if self.older_host {
-            host.vetting.allow_older_host();
         }
         host.roots.take_if(|_| self.system_ca);
         if let Some(path) = &self.ca {

@@ -158,7 +158,7 @@ impl Config {
     }
 
     /// What clients may take.
-    pub(crate) fn limits(&self) -> Limits {
+    pub fn limits(&self) -> Limits {
         Limits {
             connections_per_address: self.connections_per_address,
             trusted_networks: self.trusted_networks.clone(),

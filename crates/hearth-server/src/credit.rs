@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use hearth_credit::{Class, Grant, Scheduler};
+use hearth_replica::ShardId;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -12,6 +14,8 @@ use crate::strain::Strain;
 pub(crate) struct Credit {
     start: Instant,
     scheduler: Mutex<Scheduler>,
+    /// When each shard last had a live edit, as far as this node has seen.
+    live_shards: Mutex<HashMap<ShardId, Instant>>,
     pub(crate) strain: Strain,
 }
 
@@ -21,6 +25,7 @@ impl Default for Credit {
         Self {
             start: Instant::now(),
             scheduler: Scheduler::new(cores, time_on(ClockId::ProcessCPUTime)).into(),
+            live_shards: Mutex::default(),
             strain: Strain::default(),
         }
     }
@@ -37,6 +42,15 @@ impl Credit {
     /// The node is applying a live edit.
     pub(crate) fn note_live(&self) {
         self.scheduler.lock().note_live(self.start.elapsed());
+    }
+
+    /// A live edit for `shard` is being proposed or applied here.
+    pub(crate) fn note_live_shard(&self, shard: ShardId) {
+        self.live_shards.lock().insert(shard, Instant::now());
+    }
+
+    pub(crate) fn live_shards(&self) -> HashMap<ShardId, Instant> {
+        self.live_shards.lock().clone()
     }
 
     /// Takes how much longer than usual the replicas have needed for a live edit.

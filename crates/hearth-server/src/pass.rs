@@ -311,9 +311,9 @@ impl Passes {
         Pass::new(&self.operator, self.host, challenge)
     }
 
-    /// Checks a pass that came on a connection which `opened` at some time. A challenge that was
+    /// Checks the challenge of a pass that came on a connection which `opened` at some time. A challenge that was
     /// good then stays good there, so a connection never outlives the one that it was greeted with.
-    pub(crate) fn check(
+    pub(crate) fn check_age(
         &self,
         pass: &Pass,
         opened: SystemTime,
@@ -331,11 +331,6 @@ impl Passes {
     }
 
     fn check_made(&self, pass: &Pass, is_recent: impl Fn(u64) -> bool) -> Result<(), Problem> {
-        let refuse = |cause: &str| {
-            ProblemCode::AuthRequired.because(format!(
-                "{cause}; sign a new challenge from example.hearth.describeServer"
-            ))
-        };
         let (made_s, stamp) = (self.open(&pass.challenge))
             .ok_or_else(|| refuse("the pass's challenge is not from this host"))?;
         if count_in(&stamp) > self.revocations() {
@@ -351,6 +346,11 @@ impl Passes {
         if !is_recent(made_s) {
             return Err(refuse("the pass's challenge has expired"));
         }
+        Ok(())
+    }
+
+    /// Checks the rest of a pass.
+    pub(crate) fn check_signatures(&self, pass: &Pass) -> Result<(), Problem> {
         pass.verify(self.host)
             .map_err(|invalid| refuse(&format!("the pass is not valid ({invalid})")))
     }
@@ -386,6 +386,12 @@ fn count_in(stamp: &Stamp) -> u32 {
     u32::from_be_bytes(*stamp.first_chunk().expect("4 of 20 bytes"))
 }
 
+fn refuse(cause: &str) -> Problem {
+    ProblemCode::AuthRequired.because(format!(
+        "{cause}; sign a new challenge from example.hearth.describeServer"
+    ))
+}
+
 fn unix_s(time: SystemTime) -> u64 {
     let since = time.duration_since(SystemTime::UNIX_EPOCH);
     since.map_or(0, |since| since.as_secs())
@@ -394,6 +400,12 @@ fn unix_s(time: SystemTime) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl Passes {
+        fn check(&self, pass: &Pass, opened: SystemTime, now: SystemTime) -> Result<(), Problem> {
+            (self.check_age(pass, opened, now)).and_then(|()| self.check_signatures(pass))
+        }
+    }
 
     fn host(seed: u8) -> Passes {
         let host = SecretKey::from_seed(&[seed; 32]);

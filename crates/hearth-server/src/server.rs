@@ -139,9 +139,9 @@ impl Running {
         let send_threads = SendThreads::start(Priority::Answering)?;
         let workers = Workers::new(send_threads.handle().clone(), Some(node.credit.clone()));
         listener.workers = Some(workers.clone());
-        let turns = Turns::new(workers);
+        let turns = Turns::new(workers.clone());
         let bodies = Bodies::start(&node, config, turns.clone())?;
-        let lookout = Lookout::start(&node);
+        let lookout = Lookout::start(&node, workers);
         crate::ops::moved::listen(&node);
         crate::ops::going_on::listen(&node);
         crate::ops::admin::set_aside::listen(&node);
@@ -181,6 +181,7 @@ impl Running {
             admin.steward.observer(),
             admin.pulse.clone(),
             Arc::new(Tally),
+            node.credit.clone(),
         ];
 
         let mut threads = opened.start(

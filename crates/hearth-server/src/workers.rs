@@ -88,7 +88,7 @@ const SHARES: [Share; CLASSES] = {
         share(Class::PatientHandshake, 1, true, Some(Account::Greetings)),
         share(Class::View, 1, true, Some(Account::Views)),
         share(Class::Behind, 3, false, Some(Account::Checks)),
-        share(Class::Chore, 2, false, Some(Account::Upkeep)),
+        share(Class::Chore, 2, false, Some(Account::Reads)),
         share(Class::Upkeep, 3, false, Some(Account::Upkeep)),
     ]
 };

@@ -102,10 +102,11 @@ fn try_seeds<T: Send + 'static>(
 fn describe_clusters(runs: &[Summary]) -> String {
     let total = |of: fn(&Summary) -> u64| runs.iter().map(of).sum::<u64>();
     format!(
-        "{} simulated seconds, {} commands, {} snapshots",
+        "{} simulated seconds, {} commands, {} snapshots, {} rewinds",
         total(|s| s.simulated_ms) / 1_000,
         total(|s| s.commands),
         total(|s| s.snapshots),
+        total(|s| s.rewinds),
     )
 }
 

@@ -53,6 +53,8 @@ pub struct Summary {
     pub commands: u64,
     /// The snapshots that were installed.
     pub snapshots: u64,
+    /// How often a machine went back, since a command that it had decided was replaced.
+    pub rewinds: u64,
 }
 
 /// Runs workload `W` under the faults that `seed` draws.

@@ -107,8 +107,10 @@ impl Machine for Tally {
     }
 
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()> {
-        if let Task::Apply { index, .. } | Task::Checkpoint { index, .. } | Task::Sum { index } =
-            task
+        if let Task::Apply { index, .. }
+        | Task::ApplyEarly { index, .. }
+        | Task::Checkpoint { index, .. }
+        | Task::Sum { index } = task
         {
             let mark = Mark {
                 index,
@@ -124,7 +126,14 @@ impl Machine for Tally {
                 is_agreed: true,
                 ..
             } => self.reports.push((shard, Report::Shown(index))),
-            Task::Apply { index, .. } => self.reports.push((shard, Report::Applied(index))),
+            Task::Rewind => {
+                let stored = self.stores.iter().rfind(|it| it.0 == shard).map(|it| it.1);
+                let place = stored.unwrap_or_else(|| self.flushed[&shard]);
+                (self.stores).push_back((shard, place, Report::Reopened(Some(place.0))))
+            }
+            Task::Apply { index, .. } | Task::ApplyEarly { index, .. } => {
+                self.reports.push((shard, Report::Applied(index)))
+            }
             Task::Checkpoint { index, term } => {
                 self.stores
                     .push_back((shard, (index, term), Report::Flushed(index)))
@@ -133,7 +142,11 @@ impl Machine for Tally {
                 self.stores.push_back((shard, (0, 0), Report::Discarded))
             }
             Task::Weigh => self.reports.push((shard, Report::Weighed(self.gain_bytes))),
-            Task::Read(_) | Task::Reopen | Task::Show { .. } | Task::Sum { .. } => {}
+            Task::Read(_)
+            | Task::Reopen
+            | Task::Commit { .. }
+            | Task::Show { .. }
+            | Task::Sum { .. } => {}
             Task::EndExport { export } => drop(self.exports.remove(&export)),
             Task::Export { export, .. } => {
                 let flushed = self.flushed.get(&shard).copied().unwrap_or_default();

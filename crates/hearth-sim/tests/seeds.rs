@@ -62,6 +62,18 @@ fn the_chunks_of_two_snapshots_are_never_mixed() {
     run::<Commands>(2_108_499);
 }
 
+/// In this seed a replica is emptied, and another reboots with a log from before the first got its place.
+#[test]
+fn the_word_to_go_on_names_an_empty_node_that_the_rebooted_one_does_not_know() {
+    run::<Commands>(720_081);
+}
+
+/// In this seed the disk fails under a step of mending.
+#[test]
+fn a_node_goes_on_after_a_pass_of_mending_has_failed() {
+    run::<Edits>(710_114);
+}
+
 #[test]
 fn members_keep_their_promises_under_every_fault() {
     try_seeds::<Edits>(24);

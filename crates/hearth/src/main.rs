@@ -3,6 +3,7 @@
 
 mod audit;
 mod dev;
+mod host;
 mod logging;
 mod member;
 mod memory;
@@ -37,6 +38,8 @@ struct Cli {
 enum Command {
     /// Run a cluster and two personal servers on this machine, to try Hearth
     Dev(dev::DevArgs),
+    /// Host a community: run a node and a personal server that takes sign-ups, behind one HTTPS port
+    Host(host::HostArgs),
     /// Run a personal server in the --home folder
     Home(hearth_home::HomeArgs),
     /// Run one node of a group server
@@ -49,6 +52,8 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     #[command(flatten)]
     Member(member::Command),
+    #[command(flatten)]
+    Backups(member::backups::Command),
     #[command(flatten)]
     Log(audit::Command),
 }
@@ -77,7 +82,7 @@ fn main() -> ExitCode {
 impl Command {
     fn is_server(&self) -> bool {
         match self {
-            Self::Home(_) | Self::Server(_) | Self::Relay(_) => true,
+            Self::Host(_) | Self::Home(_) | Self::Server(_) | Self::Relay(_) => true,
             Self::Cluster(args) => args.is_lasting(),
             _ => false,
         }
@@ -87,10 +92,12 @@ impl Command {
         process::forbid_core_dumps().context("cannot turn core dumps off")?;
         if self.is_server() {
             process::outlive_signals()?;
+            host::end_with_parent();
         }
         let done = |()| ExitCode::SUCCESS;
         match self {
             Self::Dev(args) => args.run().map(done),
+            Self::Host(args) => args.run().map(done),
             Self::Home(args) => {
                 hearth_server::raise_descriptor_limit();
                 options.home().and_then(|home| args.run(&home)).map(done)
@@ -100,6 +107,7 @@ impl Command {
             Self::Relay(args) => args.run().map(done),
             Self::Completions { shell } => complete(shell).map(done),
             Self::Member(command) => command.run(options),
+            Self::Backups(command) => command.run(options),
             Self::Log(command) => command.run(options),
         }
     }

@@ -1,4 +1,4 @@
-//! Writing an export.
+//! Writing a file so that it is there whole, or not at all.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
@@ -25,6 +25,17 @@ pub(crate) fn new_file<T, E: From<io::Error>>(
     }
     File::open(folder)?.sync_all()?;
     Ok(result)
+}
+
+/// Makes or replaces a small file for its owner's eyes only, durably and in one step.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut folder = std::path::absolute(path)?;
+    folder.pop();
+    let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    File::open(folder)?.sync_all()
 }
 
 fn link(nameless: &File, path: &Path) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGXFSZ};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// A core dump would keep keys, and posts that are later retracted.
 pub(crate) fn forbid_core_dumps() -> io::Result<()> {
@@ -25,4 +26,16 @@ pub(crate) fn outlive_signals() -> io::Result<()> {
         signal_hook::flag::register(signal, Arc::default())?;
     }
     Ok(())
+}
+
+/// Ends at Ctrl-C or SIGTERM, which from now on no longer end the process.
+pub(crate) fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
 }

@@ -14,7 +14,7 @@ use crate::outbox::Sign;
 use crate::session::{Asker, Session};
 use crate::{Event, Output, Socket, count};
 
-/// Why a host from before the release 981eb36 is left. Edits wait as they do with no network.
+/// Why a host or relay that is older than this program is left. Edits wait as they do with no network.
 const HOST_TOO_OLD: &str =
     "the host runs a release that is too old for this program; its operator must upgrade it";
 /// The pause after a call that a talking server did not answer.
@@ -117,16 +117,6 @@ impl Client {
         self.session.link.is_patient(socket)
     }
 
-    /// Whether the server in use is known to be too old for this call.
-    pub fn is_too_old_for(&self, call: &Call) -> bool {
-        (self.session.hello.as_ref()).is_some_and(|hello| !hello.knows(call))
-    }
-
-    /// The version of the rules that the server in use has announced.
-    pub fn host_rules(&self) -> Option<u16> {
-        self.session.hello.as_ref()?.rules
-    }
-
     /// Whether this socket is being dialled to get away from the server in use. If its address is a
     /// name for several, a driver should not always try those in the same order.
     pub fn seeks_another(&self, socket: Socket) -> bool {
@@ -161,6 +151,29 @@ impl Client {
         if let Err(invalid) = self.read(socket, bytes) {
             self.closed(socket, format!("the server's message is wrong: {invalid}"));
         }
+    }
+
+    /// Several have arrived together. This does what [`Client::receive`] would do with each, at less cost.
+    pub fn receive_all<'a>(
+        &mut self,
+        socket: Socket,
+        messages: impl IntoIterator<Item = &'a [u8]>,
+    ) {
+        let mut frames = Vec::<(CompactFrame, usize)>::new();
+        for message in messages {
+            let frame = CompactFrame::parse(message).and_then(Result::ok);
+            if frames.last().map(|it| it.0.tag) != frame.as_ref().map(|it| it.tag) {
+                self.take_compact(socket, &std::mem::take(&mut frames));
+            }
+            match frame.filter(|_| self.session.link.socket() == Some(socket)) {
+                Some(frame) => {
+                    self.note_message(message.len());
+                    frames.push((frame, message.len()));
+                }
+                None => self.receive(socket, message),
+            }
+        }
+        self.take_compact(socket, &frames);
     }
 
     /// A socket has closed, or could not be opened.
@@ -205,12 +218,24 @@ impl Client {
         self.session.link.advise(self.session.now_ms, server);
     }
 
+    /// Takes frames of one group that came one after another, each with its length.
+    fn take_compact(&mut self, socket: Socket, frames: &[(CompactFrame, usize)]) {
+        let group = frames.first().and_then(|it| self.compact_group(it.0.tag));
+        if let Some(group) = group.filter(|_| self.session.link.socket() == Some(socket)) {
+            self.with_follower(group, |it, session| it.compact_frames(session, frames));
+        }
+    }
+
+    fn note_message(&mut self, size_bytes: usize) {
+        self.session.flow.arriving(self.session.now_ms, size_bytes);
+        self.session.flow.rest();
+        self.session.link.heard(self.session.now_ms);
+    }
+
     fn read(&mut self, socket: Socket, bytes: &[u8]) -> Result<(), Invalid> {
         let in_use = self.session.link.socket() == Some(socket);
         if in_use {
-            self.session.flow.arriving(self.session.now_ms, bytes.len());
-            self.session.flow.rest();
-            self.session.link.heard(self.session.now_ms);
+            self.note_message(bytes.len());
             if self.skims
                 && let Some((header, frame)) = Outline::of(bytes)
                 && (self.followers.get(&header.group)).is_none_or(|it| it.is_light())
@@ -222,21 +247,12 @@ impl Client {
             }
         }
         if let Some(frame) = CompactFrame::parse(bytes).transpose()? {
-            if let Some(group) = self.compact_group(frame.tag).filter(|_| in_use) {
-                self.with_follower(group, |it, session| {
-                    it.compact_frame(session, &frame, bytes.len())
-                });
-            }
+            self.take_compact(socket, &[(frame, bytes.len())]);
             return Ok(());
         }
         match ServerMessage::decode(bytes)? {
             Some(ServerMessage::Error(problem)) => self.closed(socket, problem.message),
             Some(ServerMessage::Hello(hello)) if !in_use => self.greeted(socket, hello)?,
-            Some(ServerMessage::Reply(response)) if matches!(&response.reply, Reply::GetAttestations(it) if it.report.is_none()) =>
-            {
-                self.session.host_lacks_seals = true;
-                self.closed(socket, HOST_TOO_OLD.into());
-            }
             Some(message) if in_use => self.dispatch(message, bytes.len())?,
             _ => {}
         }
@@ -250,7 +266,9 @@ impl Client {
                 "its key is not this host's; check the server's address",
             ));
         }
-        if hello.rules.is_none() && (!hello.pieces || self.session.host_lacks_seals) {
+        // A server that could pass for one that signs no heads would be believed about freshness.
+        let offers_all = hello.signs_heads && hello.pieces && hello.polls;
+        if hello.rules < Some(hearth_core::rules::RULES_VERSION) || !offers_all {
             self.closed(socket, HOST_TOO_OLD.into());
             return Ok(());
         }
@@ -389,13 +407,19 @@ impl Client {
                 }
                 session.link.ponged(session.now_ms, beat.token);
             }
-            ServerMessage::CutOff(_) => session.link.cut_off(session.now_ms, &mut session.rng),
+            ServerMessage::CutOff(_) => {
+                session.link.cut_off(session.now_ms, &mut session.rng);
+                (self.followers.values_mut()).for_each(|it| it.hear_of_outage(session));
+            }
             ServerMessage::Unserved(unserved) => {
                 let excuse = Excuse {
                     group: Some(unserved.group),
                     upload: session.uplink.upload(session.now_ms),
                 };
                 (session.link).unserved(session.now_ms, excuse, &mut session.rng);
+                if let Some(follower) = self.followers.get_mut(&unserved.group) {
+                    follower.hear_of_outage(session);
+                }
             }
             ServerMessage::Late(_) => {
                 session.link.late(session.now_ms);

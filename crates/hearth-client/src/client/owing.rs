@@ -151,14 +151,7 @@ impl Client {
             debt.asked = debt.texts.len().min(TEXTS_AT_ONCE);
             let texts = debt.texts.iter().take(debt.asked).copied().collect();
             let call = Call::KeepTexts(KeepTexts { group, texts });
-            match self
-                .session
-                .outbox
-                .held
-                .get(&author)
-                .filter(|_| !self.is_too_old_for(&call))
-                .cloned()
-            {
+            match self.session.outbox.held.get(&author).cloned() {
                 None => self.debts.cancel(debtor),
                 device => self.debts.asking = Some((self.session.call(call, device), debtor)),
             }

@@ -86,7 +86,7 @@ impl Client {
         // Time asleep, or before the first poll, drains nothing.
         Attention::drain(rationed, elapsed_ms.min(POLL_MS));
         session.events.push_back(Event::Polling);
-        if now_ms < session.poll_awaited_ms || !session.hello.as_ref().is_some_and(|it| it.polls) {
+        if now_ms < session.poll_awaited_ms || session.hello.is_none() {
             return;
         }
         // A server ends the connection on too long a message, and the next would bring the same one.
@@ -110,7 +110,7 @@ impl Client {
                 token,
                 summaries,
                 awake,
-                nonce: session.nonce(token),
+                nonce: Some(session.nonces.of(token)),
             }));
         }
     }
@@ -130,9 +130,10 @@ impl Client {
         for group in &answer.unconfirmed {
             if let Some(it) = self.followers.get_mut(group) {
                 it.forget_poll();
+                it.hear_of_outage(session);
             }
         }
-        let is_checked = (self.followers.values()).any(|it| it.checks_poll(session, answer.token));
+        let is_checked = (self.followers.values()).any(|it| it.checks_poll(answer.token));
         let proven = session.proven_heads(answer.token, answer.proof.filter(|_| is_checked));
         for summary in answer.summaries {
             self.with_follower(summary.head.group, |it, session| {

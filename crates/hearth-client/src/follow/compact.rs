@@ -1,7 +1,7 @@
 //! Compact frames, as they arrive. Once rebuilt, one is checked and applied as a plain one is.
 
 use hearth_core::log::compact::{CompactFrame, Rebuilt};
-use hearth_core::{Blob, FORMAT_VERSION, FrameHeader, Invalid};
+use hearth_core::{Blob, FORMAT_VERSION, FrameHeader, Invalid, Signed};
 
 use super::Follower;
 use super::skim::Gist;
@@ -12,41 +12,52 @@ impl Follower {
         self.options.compact
     }
 
-    /// Takes in a compact frame that was `bytes` long.
-    pub(crate) fn compact_frame(
+    /// Takes in compact frames that came one after another, each with its length in bytes. Their signatures are
+    /// checked together, so short frames cost a reader little more than long ones.
+    pub(crate) fn compact_frames(
         &mut self,
         session: &mut Session,
-        frame: &CompactFrame,
-        bytes: usize,
+        frames: &[(CompactFrame, usize)],
     ) {
         if !self.subscribed {
             return;
         }
         if self.options.light {
-            return self.skim_compact(session, frame, bytes);
+            return (frames.iter())
+                .for_each(|(frame, bytes)| self.skim_compact(session, frame, *bytes));
         }
-        if let Err(invalid) = self.rebuild(session, frame, bytes) {
-            self.fault(session, invalid);
-        }
-    }
-
-    fn rebuild(
-        &mut self,
-        session: &mut Session,
-        compact: &CompactFrame,
-        bytes: usize,
-    ) -> Result<(), Invalid> {
-        compact.teach(&mut self.legend)?;
-        let mut buffer = Blob::default();
-        match compact.rebuild(self.view.group, &self.legend, &mut buffer.0) {
-            Ok(Rebuilt {
-                frame,
-                header,
-                entries,
-            }) => self.advance(session, header, Some(frame), Some(entries), bytes),
-            // A frame of an earlier `#follow` may rest on definitions that are now forgotten.
-            Err(_) if self.fence.is_some() => Ok(()),
-            Err(invalid) => Err(invalid),
+        let (group, host) = (self.view.group, self.host(session));
+        let mut buffers = vec![Blob::default(); frames.len()];
+        let rebuilt = frames.iter().zip(&mut buffers).map(|((frame, _), buffer)| {
+            frame.teach(&mut self.legend)?;
+            match frame.rebuild(group, &self.legend, &mut buffer.0) {
+                // A frame of an earlier `#follow` may rest on definitions that are now forgotten.
+                Err(_) if self.fence.is_some() => Ok(None),
+                rebuilt => rebuilt.map(Some),
+            }
+        });
+        let rebuilt: Vec<Result<Option<Rebuilt>, Invalid>> = rebuilt.collect();
+        let headers = rebuilt
+            .iter()
+            .flatten()
+            .flatten()
+            .map(|it| &it.frame.header);
+        let signer = (frames.len() > 1 && Signed::check_all(headers, host).is_ok()).then_some(host);
+        for (rebuilt, &(_, bytes)) in rebuilt.into_iter().zip(frames) {
+            let advanced = rebuilt.and_then(|rebuilt| match rebuilt {
+                Some(Rebuilt {
+                    frame,
+                    header,
+                    entries,
+                }) => self.advance(session, header, Some(frame), Some((entries, signer)), bytes),
+                None => Ok(()),
+            });
+            if let Err(invalid) = advanced {
+                self.fault(session, invalid);
+            }
+            if !self.subscribed {
+                return;
+            }
         }
     }
 

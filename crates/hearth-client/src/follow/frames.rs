@@ -96,19 +96,22 @@ impl Follower {
         }
     }
 
-    /// A frame that came compact has its entries `rebuilt` beside it.
+    /// A frame that came compact has its entries `rebuilt` beside it, and the host whose signature on it has been
+    /// checked already, if any.
     pub(super) fn advance(
         &mut self,
         session: &mut Session,
         header: FrameHeader,
         mut frame: Option<Frame>,
-        mut rebuilt: Option<Vec<Incoming>>,
+        rebuilt: Option<(Vec<Incoming>, Option<PublicKey>)>,
         bytes: usize,
     ) -> Result<(), Invalid> {
         let (group, first, last) = (self.view.group, self.view.seq + 1, header.last);
-        let host = self.host(session);
+        let (host, (mut rebuilt, signer)) = (self.host(session), rebuilt.unzip());
         if let Some(frame) = &frame {
-            frame.header.check(host)?;
+            if signer.flatten() != Some(host) {
+                frame.header.check(host)?;
+            }
             session.signed_by(host, frame.header.serial())?;
         }
         if !self.in_epoch(session, header.epoch)? || last < first {
@@ -213,7 +216,7 @@ impl Follower {
                 _ => {}
             }
             session.outbox.wake(entry.id);
-            if entry.seal_step().is_some() {
+            if entry.moves_seal() {
                 self.heed_seal(session);
             }
         }
@@ -258,8 +261,8 @@ impl Follower {
     }
 
     /// Whether a head counts only under the host's signature.
-    pub(super) fn needs_proof(&self, session: &Session) -> bool {
-        session.host_signs_heads && !self.options.light
+    pub(super) fn needs_proof(&self) -> bool {
+        !self.options.light
     }
 
     pub(crate) fn head(&mut self, session: &mut Session, head: Head) {
@@ -275,7 +278,7 @@ impl Follower {
         };
         session.link.took(session.now_ms - sent_ms);
         let unsigned = Invalid::Shape("the host has not signed this head");
-        let head = match self.needs_proof(session) {
+        let head = match self.needs_proof() {
             true => (session.proven_heads(token, proof))
                 .and_then(|heads| heads.get(&group).copied().ok_or(unsigned)),
             false => Ok(GroupHead { group, epoch, seq }),

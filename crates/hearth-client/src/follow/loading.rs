@@ -245,7 +245,7 @@ impl Follower {
         let mut nonce = None;
         if let Purpose::Place(_) = purpose {
             session.views.note_asked(token);
-            nonce = session.view_nonce(token);
+            nonce = Some(session.nonces.for_views(token, session.now_ms));
         }
         // With frames, a view that comes stale is made fresh by a probe.
         if nonce.is_some() && !self.options.frames {
@@ -434,7 +434,7 @@ impl Follower {
         let confirmed = match reply.header.unverified()?.nonce {
             _ if reply.stale => None,
             Some(nonce) => session.nonces.origin(nonce),
-            None => (!self.needs_proof(session)).then_some((asked.token, asked.sent_ms)),
+            None => (!self.needs_proof()).then_some((asked.token, asked.sent_ms)),
         };
         self.view.seen = Some(reply.header.into());
         // Oldest first, since those give way first.

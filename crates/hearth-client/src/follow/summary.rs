@@ -42,7 +42,7 @@ const MEMBER_BYTES: usize = 65;
 /// Whether the server in use, if there is one, gives summaries for all the members here.
 fn can_summarise(session: &Session) -> Option<bool> {
     let fits = session.outbox.held.len() <= limits::CALL_ITEMS;
-    session.hello.as_ref().map(|it| it.polls && fits)
+    session.hello.as_ref().map(|_| fits)
 }
 
 /// How far a group's summaries have come.

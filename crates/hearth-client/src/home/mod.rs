@@ -64,10 +64,12 @@ impl Duties {
             Event::Advanced {
                 group, ref entries, ..
             } => {
+                let core = client.view(group).and_then(|it| it.core());
+                let is_sealed = core.is_some_and(|it| it.seal.is_some());
                 let moves_door = |Applied { entry, .. }: &Applied| match entry.effect {
                     Effect::Standing { did, to, .. } => to == Standing::Active && lives_here(&did),
                     Effect::Found { .. } | Effect::Profile { .. } => true,
-                    _ => entry.lists_as_private(),
+                    _ => is_sealed && entry.may_raise_doubt() || entry.lists_as_private(),
                 };
                 duties.warm = Some(group);
                 duties.inquire = entries.iter().any(moves_door).then_some((group, None));

@@ -1,5 +1,6 @@
 //! What a personal server knows of one member's tie to one group.
 
+use hearth_core::wire::Awaits;
 use hearth_core::{Place, Reason, Rejection, Seq, Standing, Verdict};
 
 use super::{Sweep, Swept};
@@ -22,6 +23,8 @@ pub struct Seat {
     pub sweeping: Option<Sweep>,
     /// Whether the host refused this member's pass.
     pub refused: bool,
+    /// What the group waited for after a loss, if the host last refused them only for that.
+    pub awaits: Option<Awaits>,
     /// Whether it is there for good. One that is not lasts only for a read that may yet fail.
     pub kept: bool,
     /// Whether the member has asked that the group be followed no longer.

@@ -260,12 +260,26 @@ impl Network {
 
 impl Line {
     /// Returns whether it stopped before the socket was empty.
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        client: &mut Client,
+        network: &Network,
+    ) -> io::Result<bool> {
+        let mut messages = Vec::new();
+        let read = self.read_into(&mut messages, cx, client, network);
+        client.receive_all(self.socket, messages.iter().map(|it| &**it.as_payload()));
+        read
+    }
+
+    /// The same, where the messages of a server that has been vetted are left in `vetted`.
     #[expect(
         clippy::indexing_slicing,
         reason = "the client is told of each change to the list of servers"
     )]
-    fn read(
+    fn read_into(
         &mut self,
+        vetted: &mut Vec<Message>,
         cx: &mut Context,
         client: &mut Client,
         network: &Network,
@@ -290,6 +304,8 @@ impl Line {
             // A server sends a pong unasked while a long message is reaching it.
             let is_sign = matches!(&next, Poll::Ready(Some(Ok(message))) if message.is_pong());
             if is_sign || bytes > 0 && next.is_pending() {
+                let earlier = std::mem::take(vetted);
+                client.receive_all(self.socket, earlier.iter().map(|it| &**it.as_payload()));
                 client.receiving(self.socket, bytes);
             }
             match next {
@@ -299,7 +315,7 @@ impl Line {
                     let (hello, messages) = match std::mem::replace(&mut self.trust, Trust::Vetted)
                     {
                         Trust::Vetted => {
-                            client.receive(self.socket, message.as_payload());
+                            vetted.push(message);
                             continue;
                         }
                         Trust::Ungreeted => {

@@ -1,6 +1,8 @@
 //! Gathering the [`Conditions`] of a run as it is sealed.
 
-use hearth_core::{Action, Condition, Conditions, Device, Edit, GroupId, cbor, limits};
+use hearth_core::{
+    Action, Blob, Condition, Conditions, Device, Edit, GroupId, Record, cbor, limits,
+};
 
 use super::edit::{Pending, Topic};
 use super::guards::Guards;
@@ -79,7 +81,11 @@ impl<'a> Gathering<'a> {
 
 fn is_bare_revision(edit: &Pending) -> bool {
     let revises = |it: Edit| matches!(it.action, Action::Revise { .. });
-    let is_bare = edit.is_open() && edit.body.is_none() && matches!(edit.topic, Topic::Body(_));
+    // The host believes the flag `uncached` of a revision only from its author.
+    let is_unkept = |body: &Blob| edit.uncached && !Record::forbids_caching(body);
+    let is_bare = edit.is_open()
+        && matches!(edit.topic, Topic::Body(_))
+        && edit.body.as_ref().is_none_or(is_unkept);
     is_bare && cbor::decode(&edit.draft.bytes).is_ok_and(revises)
 }
 

@@ -117,8 +117,6 @@ pub(super) struct Pending {
     /// Whether it was queued as backlog, whichever queue its action put it in.
     pub(super) backlog: bool,
     pub(super) topic: Topic,
-    /// The first version of the rules that knows it.
-    pub(super) rules: u16,
     pub(super) state: State,
 }
 

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hearth_core::backoff::Backoff;
-use hearth_core::rules::ORDER_SINCE_RULES;
 use hearth_core::wire::{Answered, Hello, Outcome, Submission, Submit};
 use hearth_core::{Answer, EditId, Grounds, GroupId, Retry, Wait, limits};
 
@@ -49,14 +48,6 @@ const QUIET_RUN_EDITS: usize = 2;
 /// The pauses that a server may ask for.
 const DELAY_MS: Range<u64> = 5..60_000;
 
-/// What an edit waits with that its host is too old for. An upgrade usually ends the wait sooner, by
-/// ending the connection.
-const OLD_HOST: Retry = Retry {
-    why: Wait::OldHost,
-    delay_ms: 10_000,
-    edit: None,
-};
-
 /// A run that was sent and is not yet answered.
 pub(super) struct Flight {
     queue: QueueId,
@@ -88,7 +79,7 @@ fn count_retry(why: Wait, has_body: bool) {
         Wait::Busy => count!("edit_retries.busy"),
         Wait::NoMajority | Wait::Text | Wait::GivenUp => count!("edit_retries.no_majority"),
         Wait::Waiting | Wait::UnknownGroup => count!("edit_retries.waiting"),
-        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::OldHost => {
+        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed => {
             count!("edit_retries.limited")
         }
     }
@@ -103,14 +94,8 @@ impl Outbox {
         let back_ms = self.dialled.take().map_or(now_ms, |(since_ms, _)| since_ms);
         let offline_ms = self.offline_ms.take().unwrap_or(now_ms);
         self.credit = hello.credit as usize;
-        let lacks = !hello.keeps_order();
-        if std::mem::replace(&mut self.lacks_conditions, lacks) != lacks {
-            self.with_orders(None, |order| order.set_host(lacks));
-            self.guards.is_due = true;
-        }
         count!("edit_retries.new_connection", self.unanswered.iter().sum());
         self.flights.clear();
-        self.early.clear();
         self.supplies.clear();
         (self.unanswered, self.live_flights, self.cut_off) = ([0; 5], 0, false);
         let numbers: Vec<_> = self.lanes.keys().copied().collect();
@@ -270,7 +255,10 @@ impl Outbox {
                     }
                     false => self.run_edits,
                 });
-                if waiting > room && !plenty {
+                // A server takes a backlog that stops short of this for all that there is, and serves it first.
+                let seems_short = kind == Kind::Backlog
+                    && self.unanswered[kind as usize] <= limits::SHORT_BACKLOG_EDITS;
+                if waiting > room && !plenty && !(seems_short && room > 0) {
                     self.ready[kind as usize].push_front(number);
                     break;
                 }
@@ -282,12 +270,7 @@ impl Outbox {
                 let key = lane.key;
                 let conditions = Gathering::new(order, &self.guards, self.held.get(&key.author));
                 let most = (waiting.min(room), most_bytes);
-                let rules = if self.lacks_conditions {
-                    1
-                } else {
-                    ORDER_SINCE_RULES
-                };
-                let (run, ordinals) = lane.seal(kind, conditions, self.serial, most, rules);
+                let (run, ordinals) = lane.seal(kind, conditions, self.serial, most);
                 let conditions = run.conditions.iter();
                 let awaited = conditions.flat_map(|it| it.behind.iter().chain(&it.guards));
                 let mut awaited = Vec::from_iter(awaited.map(|it| it.id));
@@ -386,13 +369,6 @@ impl Outbox {
         };
         let LaneKey { group, author, .. } = lane.key;
         let queue = lane.queue(kind);
-        let rules = (flight.ordinals.clone()).filter_map(|it| Some(queue.get_mut(it)?.rules));
-        let outcome = match (outcome, rules.max()) {
-            (Outcome::Refused(problem), Some(rules)) if problem.may_be_for_lack_of(rules) => {
-                Outcome::Retry(OLD_HOST)
-            }
-            (outcome, _) => outcome,
-        };
         let mut answers = Vec::with_capacity(flight.ordinals.len());
         let (mut refused, mut founded, mut echoes) = (Vec::new(), false, Vec::new());
         for (place, ordinal) in flight.ordinals.clone().enumerate() {
@@ -404,14 +380,6 @@ impl Outbox {
                 Outcome::Retry(retry) => Some(Answer::Retry(*retry)),
                 Outcome::Refused(_) => None,
             };
-            let is_early = matches!(answer, Some(Answer::Retry(retry))
-                if retry == OLD_HOST || retry.edit.is_some_and(|it| self.early.contains(&it)));
-            let answer = is_early.then_some(Answer::Retry(OLD_HOST)).or(answer);
-            if is_early {
-                self.early.insert(edit.draft.id);
-            } else if !self.early.is_empty() {
-                self.early.remove(&edit.draft.id);
-            }
             let is_echo = edit.topic == Topic::Echo;
             echoes.extend(is_echo.then_some(edit.draft.id));
             match answer {
@@ -435,6 +403,15 @@ impl Outbox {
             }
         }
 
+        if !flight.backlog && lane.is_behind() {
+            let awaited = answers.iter().filter_map(|(_, answer)| match answer {
+                Answer::Retry(retry) if retry.why == Wait::Waiting => retry.edit,
+                _ => None,
+            });
+            lane.hurry(&awaited.collect());
+            self.list((number, Kind::Withdrawal));
+            self.list((number, Kind::Hurried));
+        }
         self.cut_off = false;
         let mut previous = None;
         for &(id, answer) in &answers {
@@ -588,9 +565,8 @@ impl Outbox {
         }
         // What can pass a seal must not stand behind what cannot. Backlog is tried a window at a time.
         let may_be_passed = retry.why == Wait::Sealed && id.1 != Kind::Backlog;
-        let halts = !matches!(retry.why, Wait::Waiting | Wait::SlowMode | Wait::OldHost)
-            && !may_be_passed
-            && !queue.halted;
+        let halts =
+            !matches!(retry.why, Wait::Waiting | Wait::SlowMode) && !may_be_passed && !queue.halted;
         let sooner = |at_ms| {
             (retry.why == Wait::SlowMode || retry.is_doubted()) && now_ms + delay_ms < at_ms
         };

@@ -84,7 +84,7 @@ impl Outbox {
         let unjudged = std::mem::take(&mut self.guards.unjudged);
         let mut stopped = BTreeMap::<Pair, BTreeSet<EditId>>::new();
         for (text, (pair, failed)) in &self.guards.failed {
-            if self.lacks_conditions || failed.len() > FAILED_GUARDS || unjudged.contains(text) {
+            if failed.len() > FAILED_GUARDS || unjudged.contains(text) {
                 stopped.entry(*pair).or_default().insert(*text);
             }
         }

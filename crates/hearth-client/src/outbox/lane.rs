@@ -220,8 +220,7 @@ impl Lane {
         needs.is_firm() || hurried.has_any(&light) || old.has_any(&light)
     }
 
-    /// The queue for a new edit. A live one hurries the backlog up to the last edit that it waits for,
-    /// if that is not far. Runs in flight may be waiting for their turn, so their edits are sent again.
+    /// The queue for a new edit. A live one hurries what it waits for.
     pub(super) fn admit(&mut self, kind: Kind, after: Option<EditId>, needs: &Needs) -> Kind {
         let kind = match kind == Kind::Live && self.needs_backlog(needs) {
             true => Kind::Hurried,
@@ -229,6 +228,13 @@ impl Lane {
         };
         let mut awaited = needs.ids();
         awaited.extend(after.filter(|_| kind == Kind::Hurried));
+        self.hurry(&awaited);
+        kind
+    }
+
+    /// Sends the backlog as live up to the last of these edits, if that is not far. Runs in flight may be waiting
+    /// for their turn, so their edits are sent again.
+    pub(super) fn hurry(&mut self, awaited: &HashSet<EditId>) {
         let [withdrawals, .., hurried, old] = &mut self.queues;
         let reach = if awaited.is_empty() { 0 } else { HURRIED_EDITS };
         let mut near = old.edits.iter().take(reach);
@@ -257,7 +263,6 @@ impl Lane {
                 }
             }
         }
-        kind
     }
 
     /// Queues the newest moderation a second time, among the ordinary edits, and says in which queue.
@@ -291,8 +296,18 @@ impl Lane {
         queue.sendable()
     }
 
-    /// Makes ready what `order` held back, and what was parked behind an edit that it may now pass.
+    /// Makes ready what `order` held back, and what was parked behind an edit that it may now pass. A live edit may
+    /// have come to wait for the backlog since it was written, and then hurries that.
     pub(super) fn reconsider(&mut self, order: Option<&Order>) {
+        if let Some(order) = order.filter(|_| self.is_behind()) {
+            let queues = self.queues[..Kind::Backlog as usize].iter();
+            let live = queues.flat_map(Queue::open).filter(|it| !it.backlog);
+            let awaited = live.filter_map(|it| match order.gate(&it.draft.id)? {
+                Gate::Held(need) => Some(need),
+                Gate::Open | Gate::Unchained => None,
+            });
+            self.hurry(&awaited.collect());
+        }
         for queue in &mut self.queues {
             let is_free = |id| order.is_some_and(|it| it.is_moving(&id));
             let parked = queue.edits.iter_mut();
@@ -325,15 +340,13 @@ impl Lane {
     }
 
     /// Seals the next ready edits of a queue that [has some](Lane::sendable). Returns their
-    /// ordinals too. The first goes even if it is longer than `max_bytes`. The host is known to read
-    /// the edits of rules up to `known_rules`.
+    /// ordinals too. The first goes even if it is longer than `max_bytes`.
     pub(super) fn seal(
         &mut self,
         kind: Kind,
         mut conditions: Gathering,
         token: u64,
         (max_edits, max_bytes): (usize, usize),
-        known_rules: u16,
     ) -> (Submission, Range<usize>) {
         let (queue, order) = (&mut self.queues[kind as usize], conditions.order);
         let found_no_room = std::mem::take(&mut queue.found_no_room);
@@ -365,7 +378,6 @@ impl Lane {
                 // A witness can bring back only a run that holds nothing but retractions.
                 let retracts = |edit: &Pending| matches!(edit.topic, Topic::Retraction(_));
                 let is_witnessed = retracts(&queue.edits[first]);
-                let rules = queue.edits[first].rules.max(known_rules);
                 let unchaining = (gate(&queue.edits[first]) == Some(Gate::Unchained))
                     .then(|| Box::new(Grounds::unchain(device, queue.edits[first].draft.id)));
                 let max_edits = if unchaining.is_some() { 1 } else { max_edits };
@@ -378,7 +390,6 @@ impl Lane {
                         && (is_first || gate(edit).is_none_or(|it| it == Gate::Open))
                         && founds == (edit.topic == Topic::Founding)
                         && is_witnessed == retracts(edit)
-                        && rules == edit.rules.max(known_rules)
                         && edit_bytes <= RUN_EDIT_BYTES
                         && body_bytes <= RUN_BODY_BYTES
                         && (is_first

@@ -6,9 +6,6 @@
 //! shares one signature.
 //!
 //! Which edit may be sent before which is for [`order`] to say. The lanes only say what is most urgent.
-//!
-//! A host refuses a whole run if it cannot read one edit. So edits that need different versions of the
-//! rules share no run to an older host, and a refusal by a host that may not know a run's version is only a retry.
 
 mod conditions;
 mod edit;
@@ -63,8 +60,6 @@ pub(crate) struct Outbox {
     stale: BTreeSet<Pair>,
     /// The groups whose views are stale, and so may not show that a channel has become slow.
     stale_views: BTreeSet<GroupId>,
-    /// Whether the last server was too old to heed a run's conditions.
-    lacks_conditions: bool,
     guards: Guards,
     /// For each kind, the lanes that may have something to send. They take turns.
     ready: [VecDeque<u64>; 5],
@@ -72,8 +67,6 @@ pub(crate) struct Outbox {
     parked: BTreeSet<(u64, QueueId)>,
     /// The same queues, by the edits that they wait for.
     waiting: BTreeSet<(EditId, QueueId)>,
-    /// The edits that this connection's host is too old for, and those that wait for them.
-    early: BTreeSet<EditId>,
     /// Unanswered runs by token, so oldest first.
     flights: BTreeMap<u64, Flight>,
     /// For each kind, the edits in those runs.
@@ -430,7 +423,6 @@ impl Outbox {
             uncached: queued.uncached,
             backlog: queued.backlog,
             topic,
-            rules: action.least_rules(),
             state: State::Ready,
         });
         self.pending += 1;

@@ -120,11 +120,8 @@ impl Outbox {
     }
 
     fn begin_order(&mut self, pair: Pair) {
-        self.orders.entry(pair).or_insert_with(|| {
-            let mut order = Box::new(Order::new(pair.1, self.stale_views.contains(&pair.0)));
-            order.set_host(self.lacks_conditions);
-            order
-        });
+        let doubts_channels = self.stale_views.contains(&pair.0);
+        (self.orders.entry(pair)).or_insert_with(|| Box::new(Order::new(pair.1, doubts_channels)));
     }
 
     /// Changes a member's order, if they have one.

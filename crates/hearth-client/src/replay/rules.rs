@@ -27,7 +27,6 @@ pub(super) struct Rules {
     last: Option<Entry>,
     /// What is still to come of a reset.
     resetting: VecDeque<Entry>,
-    discarded: Page,
     /// The limits of these channels, or for `None` the door, may bear the trace of a rejected edit.
     blurred: Vec<Option<EditId>>,
 }
@@ -50,7 +49,6 @@ impl Rules {
             tables: MemoryLedger::default(),
             last: None,
             resetting: VecDeque::new(),
-            discarded: Page::Count(0),
             blurred: Vec::new(),
         })
     }
@@ -177,7 +175,7 @@ impl Rules {
 
     /// Takes an entry that has no edit, if it is the sequel that is due.
     fn take_sequel(&mut self, entry: &Entry) -> Result<(), Failure> {
-        let Ok(due) = sequel::next(self, self.upgrades.rules_at(entry.seq), entry.time_ms);
+        let Ok(due) = sequel::audited(self, self.upgrades.rules_at(entry.seq), entry);
         let due = due.filter(|it| it == entry);
         let due = due.ok_or_else(|| Failure::at(entry.seq, "nothing calls for it"))?;
         let Ok(()) = reset::enter(self, due);
@@ -232,12 +230,11 @@ impl Ledger for Rules {
         self.tables.memo(key)
     }
 
-    fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Infallible> {
-        if let PageKey::Timeline(..) = key {
-            self.discarded = Page::empty(key);
-            return Ok(&mut self.discarded);
+    fn apply(&mut self, key: PageKey, entry: &Entry) -> Result<(), Infallible> {
+        match key {
+            PageKey::Timeline(..) => Ok(()),
+            _ => self.tables.apply(key, entry),
         }
-        self.tables.page_mut(key)
     }
 
     fn append(&mut self, entry: Entry) {

@@ -1,14 +1,13 @@
 //! Taking a head only on the host's word.
 //!
 //! A relay that could invent a head could make a view seem fresh while it keeps back a retraction. So each question
-//! carries a [nonce](super::nonces), and a head counts only under a signature that covers it. An older host signs none,
-//! and is taken at its servers' word. Over TLS a relay cannot pose as one, since the host's endorsement says that it signs.
+//! carries a [nonce](super::nonces), and a head counts only under a signature that covers it.
 
 use std::collections::BTreeMap;
 
 use hearth_core::proof::ConfirmedHeads;
 use hearth_core::wire::{ClientMessage, GroupHead, HeadProof, Renew};
-use hearth_core::{GroupId, Hash, Invalid};
+use hearth_core::{GroupId, Invalid};
 
 use super::Session;
 
@@ -16,16 +15,6 @@ use super::Session;
 pub(crate) type ProvenHeads = BTreeMap<GroupId, GroupHead>;
 
 impl Session {
-    /// The nonce for the probe or poll with this token, if the host signs heads.
-    pub(crate) fn nonce(&self, token: u64) -> Option<Hash> {
-        self.host_signs_heads.then(|| self.nonces.of(token))
-    }
-
-    /// The same for a view.
-    pub(crate) fn view_nonce(&mut self, token: u64) -> Option<Hash> {
-        (self.host_signs_heads).then(|| self.nonces.for_views(token, self.now_ms))
-    }
-
     /// Sends a newer nonce for the views that wait, if that is due.
     pub(crate) fn renew_nonce(&mut self) {
         if (self.nonces.due_ms()).is_some_and(|at_ms| at_ms <= self.now_ms) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hearth_core::backoff::Backoff;
 use hearth_core::log::seen::Seen;
-use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, ProblemCode, Reply, Request};
+use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, Reply, Request};
 use hearth_core::{Device, GroupId, Invalid, PublicKey, Seq};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -48,10 +48,6 @@ pub(crate) struct Session {
     pub(crate) signers: Signers,
     /// What the server in use said, while there is one.
     pub(crate) hello: Option<Hello>,
-    /// Whether a reply has shown that the host has no seals, which its greeting does not show.
-    pub(crate) host_lacks_seals: bool,
-    /// Whether any greeting has said that the host signs heads. No later one can take that back.
-    pub(crate) host_signs_heads: bool,
     pub(crate) nonces: Nonces,
     pub(crate) link: Link,
     /// What comes from the server in use.
@@ -84,13 +80,11 @@ impl Session {
             host: config.host,
             signers: Signers::new(config.serial, config.grace),
             hello: None,
-            host_lacks_seals: false,
-            host_signs_heads: false,
             nonces: Nonces::new(),
             link: Link::new(servers, config.first_server, &mut rng),
             flow: Flow::default(),
             outbox: Outbox::new(config),
-            uplink: Uplink::new(false),
+            uplink: Uplink::new(),
             events: VecDeque::new(),
             calls: BTreeMap::new(),
             views: ViewLine::default(),
@@ -214,11 +208,10 @@ impl Session {
         self.views.restart();
         self.nonces.restart();
         (self.poll_awaited_ms, self.has_followed) = (0, false);
-        self.uplink = Uplink::new(hello.as_ref().is_some_and(|hello| hello.pieces));
+        self.uplink = Uplink::new();
         match &hello {
             Some(hello) => {
                 self.host = Some(hello.host);
-                self.host_signs_heads |= hello.signs_heads;
                 if let Some(warrant) = hello.warrant.filter(|it| it.verify(hello.host).is_ok()) {
                     // A server that has yet to hear of a new key is judged by what it signs.
                     self.signers.admit(self.now_ms, warrant.serial).ok();
@@ -237,12 +230,6 @@ impl Session {
     fn send_call(&mut self, token: u64) {
         if let Some((_, Asker::Caller(asked))) = self.calls.get(&token) {
             let (call, member) = (asked.0.clone(), asked.1.as_ref());
-            if self.hello.as_ref().is_some_and(|hello| !hello.knows(&call)) {
-                self.calls.remove(&token);
-                let why = "the host is too old to answer this; its operator must upgrade it";
-                let reply = Reply::Problem(ProblemCode::Unavailable.because(why));
-                return self.events.push_back(Event::Reply { token, reply });
-            }
             let pass = member.and_then(|member| self.pass(member));
             self.send(ClientMessage::Call(Box::new(Request { token, call, pass })));
         }

@@ -32,12 +32,12 @@ impl Nonces {
     }
 
     /// The nonce of the message with this token.
-    pub(super) fn of(&self, token: u64) -> Hash {
+    pub(crate) fn of(&self, token: u64) -> Hash {
         Hash::of(&[&self.secret, &token.to_be_bytes()])
     }
 
     /// The same, for one that any waiting view may come to name.
-    pub(super) fn for_views(&mut self, token: u64, now_ms: u64) -> Hash {
+    pub(crate) fn for_views(&mut self, token: u64, now_ms: u64) -> Hash {
         let is_old = |it: &mut (_, _, u64)| it.2 + limits::FRESH_MS <= now_ms;
         while self.for_views.pop_front_if(is_old).is_some() {}
         let nonce = self.of(token);

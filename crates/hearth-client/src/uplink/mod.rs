@@ -51,8 +51,6 @@ enum Waiting {
 /// The sending side of one connection.
 pub(crate) struct Uplink {
     window: Window,
-    /// Whether the server takes `#piece`.
-    cuts: bool,
     /// Control messages that wait for room.
     control: VecDeque<Waiting>,
     /// Only the first is under way. No message passes one that is at least as urgent.
@@ -70,10 +68,9 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub(crate) fn new(cuts: bool) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             window: Window::new(),
-            cuts,
             control: VecDeque::new(),
             long: VecDeque::new(),
             cut_ms: None,
@@ -222,7 +219,7 @@ impl Uplink {
                 return None;
             }
             // Every run costs a signature, so runs stay long where pieces can be passed.
-            let most_bytes = match self.cuts && urgency != Urgent {
+            let most_bytes = match urgency != Urgent {
                 true => self.window.bytes().max(MESSAGE_BYTES),
                 false => self.window.stretch_bytes(),
             };
@@ -248,7 +245,7 @@ impl Uplink {
     /// because of one long edit.
     fn is_long(&self, urgency: Urgency, bytes: usize) -> bool {
         let slack_bytes = usize::from(urgency == Urgency::Urgent) * limits::EDIT_BYTES;
-        self.cuts && bytes > 2 * self.window.stretch_bytes() + slack_bytes
+        bytes > 2 * self.window.stretch_bytes() + slack_bytes
     }
 
     /// The next piece, which is as urgent as whatever waits behind it.

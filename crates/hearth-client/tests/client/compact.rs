@@ -52,3 +52,28 @@ fn of_two_groups_with_one_tag_only_the_first_is_asked_for_in_compact_frames() {
     });
     assert_eq!(Vec::from_iter(asked), [true, false, true]);
 }
+
+#[test]
+fn of_frames_that_arrive_together_a_view_takes_only_those_before_a_false_signature() {
+    for forged in [None, Some(0), Some(2), Some(3)] {
+        let mut world = World::following(Host::new(), Following::default());
+        world.sync();
+        let start = world.host.head();
+        world.held_back = Some(Vec::new());
+        for _ in 0..4 {
+            world.host.post("bob", 0, "one frame");
+            world.run(5);
+        }
+        let (sockets, mut messages): (Vec<_>, Vec<_>) =
+            world.held_back.take().into_iter().flatten().unzip();
+        let mut frames = Vec::from_iter(messages.iter_mut().filter(|it| it[0] == 1));
+        assert_eq!(frames.len(), 4);
+        // The signature follows a mark and a tag, and its second half is a number.
+        forged.into_iter().for_each(|it| frames[it][5 + 32] ^= 1);
+        (world.client).receive_all(sockets[0], messages.iter().map(|it| &it[..]));
+        assert_eq!(world.status().seq - start, forged.unwrap_or(4) as u64);
+        world.run(1);
+        let faults = world.count(|it| matches!(it, Event::Fault { .. }));
+        assert_eq!(faults, usize::from(forged.is_some()));
+    }
+}

@@ -13,7 +13,7 @@ use hearth_core::rules::{
 use hearth_core::wire::call::{
     self, Bodies, Body, EncodedPage, GetPages, GetView, Log, Pages, PlacedBody,
 };
-use hearth_core::wire::{Call, HeadProof, PostView, Problem, ProblemCode, Reply, Submission};
+use hearth_core::wire::{Call, HeadProof, PostView, Reply, Submission};
 use hearth_core::*;
 
 pub(crate) fn key(name: &str) -> SecretKey {
@@ -121,15 +121,6 @@ impl Host {
 
     pub(crate) fn head(&self) -> Seq {
         self.ledger.head()
-    }
-
-    /// What a released host says to a run with an edit that it cannot read.
-    pub(crate) fn refusal(&self, submission: &Submission) -> Option<Problem> {
-        let edits = Run::open(&submission.run).unwrap().edits;
-        let is_new = edits
-            .iter()
-            .any(|(_, it)| it.action.least_rules() > self.rules);
-        is_new.then(|| ProblemCode::InvalidRequest.because("unknown field"))
     }
 
     pub(crate) fn submit(&mut self, submission: &Submission) -> Vec<Answer> {

@@ -56,7 +56,6 @@ fn no_false_head_makes_a_view_fresh_by_probe_or_by_poll() {
     for unattended in [Unattended::Followed, Unattended::Unwatched] {
         for (name, lie) in LIES {
             let mut world = World::offline();
-            world.polls = true;
             let post = world.host.post("ann", 0, "to regret");
             world.client.connect();
             let following = Following {
@@ -73,8 +72,6 @@ fn no_false_head_makes_a_view_fresh_by_probe_or_by_poll() {
             world.meddler = Box::new(move |message| {
                 match message {
                     ServerMessage::Frame(_) => return false,
-                    // On each new connection, it says that the host is too old to sign.
-                    ServerMessage::Hello(hello) => hello.signs_heads = false,
                     ServerMessage::Head(it) => {
                         (it.seq, it.proof) = (seq, lie(it.proof.take(), &old))
                     }
@@ -122,15 +119,4 @@ fn an_old_view_that_is_said_not_to_be_stale_is_not_fresh() {
         assert!(!world.status().fresh);
         assert_stays_stale(&mut world, "a view");
     }
-}
-
-#[test]
-fn a_host_from_before_signed_heads_is_taken_at_its_servers_word() {
-    let mut world = World::offline();
-    world.signs_heads = false;
-    world.client.connect();
-    world.client.follow(world.host.group, Following::default());
-    world.run(30_000);
-    assert!(world.status().fresh);
-    assert_eq!(last_nonce(&world), None);
 }

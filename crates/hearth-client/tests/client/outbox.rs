@@ -90,6 +90,22 @@ fn a_small_credit_is_spent_on_whole_runs_in_few_messages() {
 }
 
 #[test]
+fn the_first_message_of_a_long_backlog_does_not_pass_for_a_short_one() {
+    let mut world = World::offline();
+    for name in ["bob", "cat", "dan"] {
+        world.host.write(name, JOIN);
+        for _ in 0..10 {
+            world.post(name, "queued");
+        }
+    }
+    world.run(60_000);
+    world.credit = 17;
+    world.client.connect();
+    world.drain();
+    assert_eq!(lengths(&world)[..2], [10, 7]);
+}
+
+#[test]
 fn large_bodies_are_spread_over_messages_that_a_server_takes() {
     let mut world = World::online();
     for number in 0..40 {

@@ -6,8 +6,8 @@ use hearth_core::wire::call::{Keeping, OwnText, Paid, PaidTexts};
 use hearth_core::wire::*;
 use hearth_core::*;
 
-use crate::host::{Host, device};
-use crate::world::{World, config};
+use crate::host::device;
+use crate::world::World;
 
 fn owe(world: &mut World, count: usize) {
     let (owner, edit, revises) = (device("owner"), EditId([1; _]), None);
@@ -70,15 +70,6 @@ fn only_a_confirmed_word_ends_a_debt_which_is_raised_ever_more_rarely_and_on_eac
         world.run(1_000);
         assert_eq!(world.client.texts_owed(), 0);
     }
-}
-
-#[test]
-fn a_host_that_cannot_read_the_call_is_not_sent_it() {
-    let mut world = World::with(Host::under(4), config());
-    world.client.connect();
-    owe(&mut world, 1);
-    world.until(|world| world.client.texts_owed() == 0);
-    assert!(calls(&world).is_empty());
 }
 
 #[test]

@@ -14,7 +14,6 @@ const FAR_AHEAD: Seq = 100_000;
 /// Ann's client has set the group aside, and gets summaries to which `lie` has been done.
 fn lied_to(lie: fn(&mut Summary)) -> World {
     let mut world = World::offline();
-    world.polls = true;
     world.client.hold(device("ann"));
     world.client.connect();
     let following = Following {

@@ -1,6 +1,7 @@
 //! A group that nobody is looking at makes no work of a server's lateness, and still leaves one that is useless.
 
 use hearth_client::{Changes, Event, Following, Unattended};
+use hearth_core::Action;
 use hearth_core::wire::{Call, ClientMessage, Ended, ProblemCode, ServerMessage};
 
 use crate::world::{Health, World};
@@ -8,7 +9,6 @@ use crate::world::{Health, World};
 /// The client has long followed the group, with nobody looking.
 fn unwatched(unattended: Unattended) -> World {
     let mut world = World::offline();
-    world.polls = true;
     world.client.connect();
     let following = Following {
         unattended,
@@ -167,6 +167,95 @@ fn meanwhile_no_text_is_kept_that_may_have_been_retracted_30_seconds_ago() {
             .is_some_and(|it| it.settled)
     });
     assert!(is_on_disk(&mut world));
+}
+
+/// The same, once it holds the text of the newest post.
+fn holding_a_text() -> World {
+    let mut world = unwatched(Unattended::Rationed);
+    world.host.post("ann", 0, "in doubt");
+    world.read(0, None, 1);
+    world.run(30_000);
+    assert!(has_text(&world));
+    world
+}
+
+fn has_text(world: &World) -> bool {
+    world.view().posts(0, None, 1)[0].body.is_some()
+}
+
+#[test]
+fn servers_that_talk_and_hold_a_retraction_back_without_a_word_keep_no_text_alive() {
+    let lost: [fn(&ServerMessage) -> bool; 2] = [
+        |it| matches!(it, ServerMessage::Frame(_)),
+        |it| {
+            use ServerMessage::{Frame, Head, Heads};
+            matches!(it, Frame(_) | Head(_) | Heads(_))
+        },
+    ];
+    for is_lost in lost {
+        let mut world = holding_a_text();
+        let post = world.view().posts(0, None, 1)[0].uri.post;
+        world.meddler = Box::new(move |it| !is_lost(it));
+        world.host.write("ann", Action::Retract { post });
+        world.run(29_000);
+        assert!(!has_text(&world));
+    }
+}
+
+#[test]
+fn a_question_that_is_never_answered_keeps_no_text_alive() {
+    let mut world = holding_a_text();
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.client.sync(world.host.group);
+    world.run(29_000);
+    assert!(!has_text(&world));
+}
+
+#[test]
+fn a_server_that_has_confirmed_news_cannot_plead_an_outage_for_keeping_it_back() {
+    let mut world = holding_a_text();
+    let (group, post) = (world.host.group, world.view().posts(0, None, 1)[0].uri.post);
+    let mut has_confirmed = false;
+    world.meddler = Box::new(move |it| match it {
+        ServerMessage::Heads(answer) => {
+            if std::mem::replace(&mut has_confirmed, true) {
+                (answer.heads, answer.unconfirmed) = (Vec::new(), vec![group]);
+            }
+            true
+        }
+        _ => !matches!(it, ServerMessage::Frame(_) | ServerMessage::Head(_)),
+    });
+    world.host.write("ann", Action::Retract { post });
+    world.run(29_000);
+    assert!(!has_text(&world));
+}
+
+#[test]
+fn texts_outlast_an_outage_a_dead_line_and_time_offline() {
+    for health in [Health::CutOff, Health::Frozen, Health::Dead] {
+        let mut world = holding_a_text();
+        world.health = [health; 3];
+        world.run(600_000);
+        world.health = [Health::Up; 3];
+        world.until(is_current);
+        assert!(has_text(&world), "{health:?}");
+    }
+}
+
+#[test]
+fn texts_outlast_an_outage_of_their_own_group_while_a_question_is_open() {
+    let mut world = holding_a_text();
+    let group = world.host.group;
+    world.health = [Health::CutOff; 3];
+    world.meddler = Box::new(move |it| {
+        if matches!(it, ServerMessage::CutOff(_)) {
+            *it = ServerMessage::Unserved(hearth_core::wire::Unserved { group });
+        }
+        true
+    });
+    world.client.sync(group);
+    world.run(600_000);
+    assert!(has_text(&world));
 }
 
 #[test]

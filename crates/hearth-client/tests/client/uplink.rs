@@ -12,10 +12,10 @@ use crate::world::{Health, World};
 const THIN: u64 = 16_000;
 
 /// A connected client, with a saved post.
-fn world(bytes_s: u64, round_trip_ms: u64, pieces: bool) -> (World, EditId) {
+fn world(bytes_s: u64, round_trip_ms: u64) -> (World, EditId) {
     let mut world = World::offline();
     (world.uplink_bytes_s, world.delay_ms) = (Some(bytes_s), round_trip_ms);
-    (world.pieces, world.credit) = (pieces, 2048);
+    world.credit = 2048;
     world.client.connect();
     let post = world.post("ann", "to be retracted");
     world.drain();
@@ -40,17 +40,16 @@ fn retraction_ms(world: &mut World, post: EditId) -> u64 {
 
 #[test]
 fn a_queue_drains_at_the_links_rate_and_a_retraction_passes_it() {
-    for (bytes_s, posts, bytes, pieces) in [
-        (THIN, 400, 2_000, true),
-        (THIN, 400, 2_000, false),
-        (THIN, 10, 60_000, true),
-        (THIN, 2_000, 100, true),
-        (THIN / 2, 100, 2_000, true),
-        (THIN * 8, 2_000, 2_000, true),
+    for (bytes_s, posts, bytes) in [
+        (THIN, 400, 2_000),
+        (THIN, 10, 60_000),
+        (THIN, 2_000, 100),
+        (THIN / 2, 100, 2_000),
+        (THIN * 8, 2_000, 2_000),
     ] {
         for (backlog, after_ms) in [(true, 1), (true, 9_000), (false, 1), (false, 9_000)] {
-            let case = format!("{posts} of {bytes} at {bytes_s}, {backlog}, {pieces}, {after_ms}");
-            let (mut world, post) = world(bytes_s, 50, pieces);
+            let case = format!("{posts} of {bytes} at {bytes_s}, {backlog}, {after_ms}");
+            let (mut world, post) = world(bytes_s, 50);
             queue(&mut world, posts, bytes, backlog);
             world.run(after_ms);
             let waited_ms = retraction_ms(&mut world, post);
@@ -71,7 +70,7 @@ fn a_queue_drains_at_the_links_rate_and_a_retraction_passes_it() {
 
 #[test]
 fn a_link_of_32_kbit_is_not_taken_for_a_silent_server() {
-    let (mut world, _) = world(THIN / 4, 300, true);
+    let (mut world, _) = world(THIN / 4, 300);
     queue(&mut world, 4, 60_000, false);
     assert!(world.drain() < 80_000);
     assert_eq!(world.servers(), [0]);
@@ -79,7 +78,7 @@ fn a_link_of_32_kbit_is_not_taken_for_a_silent_server() {
 
 #[test]
 fn a_post_that_takes_minutes_to_upload_is_sent_once_on_each_connection() {
-    let (mut world, _) = world(600, 300, true);
+    let (mut world, _) = world(600, 300);
     queue(&mut world, 1, 60_000, false);
     world.drain();
     assert_eq!(world.client.sent(), 1 + world.servers().len() as u64);
@@ -87,7 +86,7 @@ fn a_post_that_takes_minutes_to_upload_is_sent_once_on_each_connection() {
 
 #[test]
 fn a_run_is_not_sent_again_while_its_answer_stands_behind_a_long_message() {
-    let (mut world, _) = world(THIN, 50, true);
+    let (mut world, _) = world(THIN, 50);
     world.health = [Health::Frozen; 3];
     world.post("ann", "answered late");
     for _ in 0..2_000 {
@@ -101,7 +100,7 @@ fn a_run_is_not_sent_again_while_its_answer_stands_behind_a_long_message() {
 
 #[test]
 fn edits_pass_a_long_answer_to_a_want_and_a_retraction_empties_those_that_wait() {
-    let (mut world, post) = world(THIN, 50, true);
+    let (mut world, post) = world(THIN, 50);
     let owner = device("ann").author;
     for token in 0..8 {
         let body = Body {
@@ -126,7 +125,7 @@ fn edits_pass_a_long_answer_to_a_want_and_a_retraction_empties_those_that_wait()
 
 #[test]
 fn a_view_stays_fresh_while_a_backlog_leaves() {
-    let (mut world, _) = world(THIN, 50, true);
+    let (mut world, _) = world(THIN, 50);
     world.client.follow(world.host.group, Following::default());
     world.until(|world| world.status().fresh);
     queue(&mut world, 200, 2_000, true);
@@ -137,7 +136,7 @@ fn a_view_stays_fresh_while_a_backlog_leaves() {
 
 #[test]
 fn a_server_that_freezes_during_an_upload_is_left_for_a_retraction() {
-    let (mut world, post) = world(THIN, 10, true);
+    let (mut world, post) = world(THIN, 10);
     queue(&mut world, 400, 2_000, true);
     world.run(5_000);
     world.health[0] = Health::Frozen;
@@ -148,7 +147,7 @@ fn a_server_that_freezes_during_an_upload_is_left_for_a_retraction() {
 #[test]
 fn a_wide_link_is_filled_within_a_few_round_trips_however_far_it_goes() {
     for round_trip_ms in [1, 100, 2_000] {
-        let (mut world, _) = world(12_500_000, round_trip_ms, true);
+        let (mut world, _) = world(12_500_000, round_trip_ms);
         queue(&mut world, 2_000, 2_000, true);
         let (took_ms, runs) = (world.drain(), world.submissions().len());
         println!("{round_trip_ms} ms away: {took_ms} ms, {runs} runs");
@@ -160,7 +159,7 @@ fn a_wide_link_is_filled_within_a_few_round_trips_however_far_it_goes() {
 
 #[test]
 fn an_upload_follows_a_link_that_narrows_or_grows_longer() {
-    let (mut world, post) = world(THIN * 4, 50, true);
+    let (mut world, post) = world(THIN * 4, 50);
     queue(&mut world, 1_500, 2_000, true);
     world.run(5_000);
     world.uplink_bytes_s = Some(THIN);
@@ -172,7 +171,7 @@ fn an_upload_follows_a_link_that_narrows_or_grows_longer() {
 
 #[test]
 fn a_chat_sends_no_marks() {
-    let (mut world, _) = world(THIN, 50, true);
+    let (mut world, _) = world(THIN, 50);
     for _ in 0..100 {
         world.post("ann", "hello");
         world.run(200);

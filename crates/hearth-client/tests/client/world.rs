@@ -68,18 +68,14 @@ pub(crate) struct World {
     pub(crate) now_ms: u64,
     pub(crate) health: [Health; 3],
     pub(crate) credit: u32,
+    /// If present, it gets what would reach the client.
+    pub(crate) held_back: Option<Vec<(Socket, Vec<u8>)>>,
     /// How long a message takes to reach the client.
     pub(crate) delay_ms: u64,
     /// What the client's uplink carries in a second. Its buffers have no bound.
     pub(crate) uplink_bytes_s: Option<u64>,
     /// When it has carried all that it was given, in microseconds.
     uplink_free_us: u64,
-    /// Whether servers take `#piece`.
-    pub(crate) pieces: bool,
-    /// Whether servers give summaries.
-    pub(crate) polls: bool,
-    /// Whether servers say that the host signs heads.
-    pub(crate) signs_heads: bool,
     /// Whether servers say that they are failing a crowd.
     pub(crate) swamped: bool,
     /// Whether servers send compact frames to those who ask.
@@ -139,12 +135,10 @@ impl World {
             now_ms: 1_000_000,
             health: [Health::Up; 3],
             credit: 1000,
+            held_back: None,
             delay_ms: 1,
             uplink_bytes_s: None,
             uplink_free_us: 0,
-            pieces: true,
-            polls: false,
-            signs_heads: true,
             swamped: false,
             compact: true,
             compact_frames: 0,
@@ -336,8 +330,11 @@ impl World {
                     .filter(|_| self.compact)
                     .and_then(|it| pack(&message, &it));
                 self.compact_frames += usize::from(compact.is_some());
-                self.client
-                    .receive(socket, &compact.unwrap_or_else(|| message.encode()));
+                let message = compact.unwrap_or_else(|| message.encode());
+                match &mut self.held_back {
+                    Some(held) => held.push((socket, message)),
+                    None => self.client.receive(socket, &message),
+                }
                 self.exchange();
             }
         }
@@ -400,7 +397,6 @@ impl World {
         self.uplink_free_us = self.uplink_free_us.max(self.now_ms * 1000) + takes_us.unwrap_or(0);
         let mut line = self.lines.get_mut(&socket);
         if let (ClientMessage::Piece(piece), Some(line)) = (&message, &mut line) {
-            assert!(self.pieces);
             line.pieces.extend_from_slice(&piece.bytes);
             if !piece.last {
                 return;
@@ -427,10 +423,10 @@ impl World {
                 warrant: None,
                 revoked: Vec::new(),
                 node: self.is_balanced.then_some(line.server as _),
-                pieces: self.pieces,
-                polls: self.polls,
+                pieces: true,
+                polls: true,
                 lookups: false,
-                signs_heads: self.signs_heads,
+                signs_heads: true,
                 lag_ms: None,
                 swamped: self.swamped,
                 rules: Some(host.rules),
@@ -469,8 +465,7 @@ impl World {
                             Health::Busy => retry(Wait::Busy),
                             Health::Flooded if run.run.len() > 3 << 10 => retry(Wait::Busy),
                             Health::Suspended if is_ordinary(run) => retry(Wait::Suspended),
-                            _ => (host.refusal(run).map(Outcome::Refused))
-                                .unwrap_or_else(|| Outcome::Answers(host.submit(run))),
+                            _ => Outcome::Answers(host.submit(run)),
                         },
                         proof: None,
                     });

@@ -4,6 +4,7 @@
 //! here hands any rare shape to `serde`, and a reader accepts only the exact bytes that the writer
 //! would make, leaving all others, and every error, to `serde`. The tests hold the two together.
 
+mod any;
 mod edit;
 mod entry;
 mod frame;
@@ -11,6 +12,7 @@ mod page;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::any::write_any;
 pub(crate) use self::edit::{read_edit, read_run};
 pub(crate) use self::frame::{write_array_head, write_string};
 pub(crate) use self::page::{read_marks, write_marks, write_timeline};

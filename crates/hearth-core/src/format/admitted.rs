@@ -219,6 +219,12 @@ impl Grounds {
         if matches!(claimed.verdict, Verdict::Rejected(_)) {
             return Err(Invalid::Mismatch("the key that attested a rejection"));
         }
+        if matches!(edit.action, Action::Retract { .. }) {
+            let doubtful = Self::of_retraction(open, claimed, all, &trust);
+            return Ok(Some(
+                doubtful.map_or_else(|| encoded.clone(), |it| wrap(encoded, Some(it))),
+            ));
+        }
         let Some(by) = voucher.filter(|_| may_be_vouched && is_possible(&claimed, trust.epoch))
         else {
             return Ok(Some(encoded.clone()));
@@ -256,19 +262,38 @@ impl Grounds {
         let Some(genuine) = Self::genuine(all, &trust)? else {
             return Ok(None);
         };
-        let saved = |place: &u8| {
-            Precedent::of(open.group, open.edits[usize::from(*place)].0, &genuine)
-                .filter(|it| matches!(it.verdict, Verdict::Saved(_)))
+        let first_if_all_saved = |said: &[Attestation]| {
+            let saved = |place: &u8| {
+                Precedent::of(open.group, open.edits[usize::from(*place)].0, said)
+                    .filter(|it| matches!(it.verdict, Verdict::Saved(_)))
+            };
+            let precedents: Option<Vec<_>> = places.iter().map(saved).collect();
+            precedents.map(|mut it| it.swap_remove(0))
         };
-        let precedents: Option<Vec<_>> = places.iter().map(saved).collect();
-        if is_alone && precedents.is_none() {
+        let precedent = first_if_all_saved(&genuine);
+        if is_alone && precedent.is_none() {
             return Err(Invalid::Mismatch("the proof of a witnessed edit"));
         }
-        Ok(Some(pick(
-            encoded,
-            precedents.map(|mut it| it.swap_remove(0)),
-            places,
-        )))
+        let doubtful = || {
+            let said = Vec::from_iter(all.iter().flat_map(Signed::unverified));
+            Self::of_retraction(open, first_if_all_saved(&said)?, all, &trust)
+        };
+        Ok(Some(pick(encoded, precedent.or_else(doubtful), places)))
+    }
+
+    /// What void attestations claim of a retraction, if a key of the host's did sign them. It is decided as a new edit,
+    /// on the word of its own key, and its post is hidden if that is revoked.
+    fn of_retraction(
+        open: &OpenRun,
+        claimed: Precedent,
+        all: &[Signed<Attestation>],
+        trust: &Trust,
+    ) -> Option<Precedent> {
+        let is_signed = all.iter().all(|it| it.check(trust.host).is_ok());
+        (is_signed && is_possible(&claimed, trust.epoch)).then_some(Precedent {
+            voucher: Some(open.run.key),
+            ..claimed
+        })
     }
 
     /// The attestations whose keys are believed, or `None` if one is not of an earlier epoch.

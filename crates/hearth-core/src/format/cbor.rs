@@ -14,13 +14,14 @@ pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 /// What `write` appends to an empty buffer. That buffer is used again, since growing a new one in steps
 /// costs more than one copy at the end.
 pub(crate) fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
-    const KEPT_BYTES: usize = 128 << 10;
+    const KEPT_BYTES: usize = 256 << 10;
     thread_local!(static KEPT: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) });
 
     let mut buffer = KEPT.take();
     buffer.clear();
     write(&mut buffer);
     if buffer.capacity() > KEPT_BYTES {
+        buffer.shrink_to_fit();
         return buffer;
     }
     let bytes = buffer.clone();
@@ -34,7 +35,12 @@ pub(crate) fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     reason = "our types hold no float and no odd map key"
 )]
 pub fn encode_into<T: Serialize>(out: &mut Vec<u8>, value: &T) {
-    serde_ipld_dagcbor::to_writer(out, value).expect("our types hold no float and no odd map key");
+    let start = out.len();
+    if !crate::direct::write_any(out, value) {
+        (serde_ipld_dagcbor::to_writer(&mut *out, value))
+            .expect("our types hold no float and no odd map key");
+    }
+    debug_assert!(serde_ipld_dagcbor::to_vec(value).ok().as_deref() == out.get(start..));
 }
 
 /// Decodes exactly one object.

@@ -185,6 +185,13 @@ pub enum Action {
     /// Says that this device has sent all that it has to bring back in `epoch`. `devices` are the
     /// author's others.
     Report { epoch: u32, devices: Vec<PublicKey> },
+    /// Says that the author's `devices` were not revoked before `epoch`. `sig` is the root key's
+    /// [word](Action::vouch), which any device can take to any group.
+    Vouch {
+        epoch: u32,
+        devices: Vec<PublicKey>,
+        sig: Box<Signature>,
+    },
     /// Says with no proof that the author's closing `edit` was saved before `epoch`, and is not back.
     Claim {
         epoch: u32,
@@ -349,6 +356,7 @@ impl Action {
             | Self::RevokeKey { .. }
             | Self::Recall { .. }
             | Self::Report { .. }
+            | Self::Vouch { .. }
             | Self::Claim { .. }
             | Self::Prove { .. }
             | Self::EndSeal { .. } => Class::Withdrawal,
@@ -361,13 +369,35 @@ impl Action {
             | Self::SetDoor { .. }
             | Self::LimitChannel { .. }
             | Self::RevokeInvite { .. } => Class::Moderation,
-            _ => Class::Ordinary,
+            Self::Found { .. }
+            | Self::SetProfile { .. }
+            | Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::RenameChannel { .. }
+            | Self::CloseChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::ChangeRole { .. }
+            | Self::AssignRole { .. }
+            | Self::Pin { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. } => Class::Ordinary,
         }
     }
 
     /// The first version of the rules that knows this action.
     pub fn least_rules(&self) -> u16 {
         match self {
+            Self::Vouch { .. } => 7,
+            Self::EndSeal { waive, .. } if waive.devices.is_some() => 7,
             Self::SetProfile { saw: Some(_), .. }
             | Self::SetDoor { saw: Some(_), .. }
             | Self::LimitChannel { saw: Some(_), .. }
@@ -380,7 +410,38 @@ impl Action {
             | Self::Claim { .. }
             | Self::EndSeal { .. } => 3,
             Self::Prove { .. } => 5,
-            _ => 1,
+            Self::Found { .. }
+            | Self::SetProfile { .. }
+            | Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::RevokeInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::RenameChannel { .. }
+            | Self::CloseChannel { .. }
+            | Self::LimitChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::ChangeRole { .. }
+            | Self::AssignRole { .. }
+            | Self::Pin { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Hide { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. } => 1,
         }
     }
 
@@ -399,7 +460,37 @@ impl Action {
                 on: true,
                 ..
             } => name,
-            _ => return false,
+            Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::CreateInvite { .. }
+            | Self::RevokeInvite { .. }
+            | Self::CloseChannel { .. }
+            | Self::LimitChannel { .. }
+            | Self::AssignRole { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Hide { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. }
+            | Self::ClearReaction { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Vouch { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => return false,
         };
         !name.is_empty() && crate::text::is_blank(name)
     }
@@ -451,7 +542,29 @@ impl Action {
                 ..
             } => [Some(a), b],
             Self::Join { ref invitation } => [invitation.as_ref().map(|given| given.invite), None],
-            _ => [None, None],
+            Self::Found { .. }
+            | Self::HandOver { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Vouch { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => [None, None],
         }
     }
 
@@ -495,7 +608,28 @@ impl Action {
                 ..
             } => [Some(a), b.as_mut()],
             Self::Join { invitation } => [invitation.as_mut().map(|given| &mut given.invite), None],
-            _ => [None, None],
+            Self::Found { .. }
+            | Self::HandOver { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Vouch { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => [None, None],
         }
     }
 }
@@ -601,14 +735,16 @@ impl Edit {
                 closings.unverified()?.closings.len(),
                 Closings::MOST,
             ),
-            Action::Report { devices, .. } => Invalid::within(
-                "the devices in a report",
+            Action::Report { devices, .. } | Action::Vouch { devices, .. } => Invalid::within(
+                "the devices that an edit names",
                 devices.len(),
                 limits::REPORTED_DEVICES,
             ),
             Action::EndSeal { waive, .. } => Invalid::within(
                 "the members and closings that are waived at once",
-                waive.members.len() + waive.closings.len(),
+                waive.members.len()
+                    + waive.closings.len()
+                    + waive.devices.as_ref().map_or(0, Vec::len),
                 limits::WAIVERS,
             ),
             Action::CreateInvite { uses: 0, .. } => {
@@ -620,7 +756,28 @@ impl Edit {
             | Action::Timeout {
                 until: at, lasts, ..
             } => time(lasts.unwrap_or(0).max(*at)),
-            _ => Ok(()),
+            Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::AssignRole { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Claim { .. }
+            | Action::Prove { .. } => Ok(()),
         }
     }
 }

@@ -157,6 +157,15 @@ impl OpenRun {
                     message: revocation_message(*key),
                     sig: **sig,
                 }),
+                Action::Vouch {
+                    epoch,
+                    devices,
+                    sig,
+                } => Some(Claim {
+                    key: self.run.author.root_key().ok()?,
+                    message: vouching_message(*epoch, devices),
+                    sig: **sig,
+                }),
                 _ => None,
             })
     }
@@ -330,6 +339,23 @@ fn grant_message(key: PublicKey) -> Hash {
     Hash::of(&[b"hearth.grant.1\0", &key.0])
 }
 
+fn vouching_message(epoch: u32, devices: &[PublicKey]) -> Hash {
+    let keys = Vec::from_iter(devices.iter().flat_map(|it| it.0));
+    Hash::of(&[b"hearth.devices.1\0", &epoch.to_be_bytes(), &keys])
+}
+
+impl Action {
+    /// Has a `root` key vouch for its `devices` as of `epoch`.
+    pub fn vouch(root: &SecretKey, epoch: u32, devices: Vec<PublicKey>) -> Self {
+        let sig = Box::new(root.sign(&vouching_message(epoch, &devices)));
+        Self::Vouch {
+            epoch,
+            devices,
+            sig,
+        }
+    }
+}
+
 fn revocation_message(key: PublicKey) -> Hash {
     Hash::of(&[b"hearth.revoke.1\0", &key.0])
 }
@@ -346,6 +372,9 @@ fn check(
         return Err(Invalid::Shape(
             "a founding edit names no group and no other edit; every other edit names its group",
         ));
+    }
+    if matches!(edit.action, Action::Vouch { .. }) {
+        author.root_key()?;
     }
     if let Action::RevokeKey { key: revoked, sig } = &edit.action
         && let root = author.root_key()?

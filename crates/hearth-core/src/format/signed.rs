@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use smallvec::SmallVec;
 
 use crate::{Blob, Claim, Hash, Invalid, PublicKey, Signature, Signer, Warrant, cbor};
 
@@ -43,7 +44,7 @@ impl<T> Signed<T> {
 
 thread_local! {
     /// Good signatures, each in a slot that its message decides. It has no slots unless checks are shared.
-    static GOOD: RefCell<Vec<Option<(PublicKey, Hash, Signature)>>> = const { RefCell::new(Vec::new()) };
+    static GOOD: RefCell<Vec<Option<Claim>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// Has this thread remember the host's good signatures, in 8 MiB. That is for a thread that runs thousands of
@@ -52,17 +53,28 @@ pub fn share_checks() {
     GOOD.with_borrow_mut(|good| good.resize(1 << 16, None));
 }
 
-fn holds(claim: Claim) -> bool {
+/// Whether all of `claims` hold. Those that this thread does not remember are checked together.
+fn all_hold(claims: &[Claim]) -> bool {
+    let slot = |claim: &Claim| {
+        let [a, b, ..] = claim.message.0;
+        usize::from(u16::from_le_bytes([a, b]))
+    };
     GOOD.with_borrow_mut(|good| {
-        let ([a, b, ..], whole) = (claim.message.0, Some((claim.key, claim.message, claim.sig)));
-        match good.get_mut(usize::from(u16::from_le_bytes([a, b]))) {
-            Some(slot) if *slot == whole || claim.holds() => {
-                *slot = whole;
-                true
+        let is_new = |claim: &&Claim| good.get(slot(claim)) != Some(&Some(**claim));
+        let new: SmallVec<[&Claim; 8]> = claims.iter().filter(is_new).collect();
+        let all_hold = match new[..] {
+            [] => true,
+            [claim] => claim.holds(),
+            _ => {
+                // No signer can choose claims to suit a seed that follows from all of them.
+                let parts = (new.iter()).flat_map(|it| [&it.key.0[..], &it.message.0, &it.sig.0]);
+                Claim::all_hold(new.iter().copied(), Hash::of(&Vec::from_iter(parts)).0)
             }
-            Some(_) => false,
-            None => claim.holds(),
+        };
+        for claim in new.into_iter().filter(|_| all_hold) {
+            good.get_mut(slot(claim)).map(|it| it.replace(*claim));
         }
+        all_hold
     })
 }
 
@@ -92,11 +104,27 @@ impl<T: Signable> Signed<T> {
 
     /// The same check, for a caller that has the object already.
     pub fn check(&self, host: PublicKey) -> Result<(), Invalid> {
-        self.by.map_or(Ok(()), |warrant| warrant.verify(host))?;
-        let key = self.by.map_or(host, |warrant| warrant.key);
-        let message = Hash::of(&[T::LABEL, &self.bytes]);
-        let sig = self.sig;
-        if !holds(Claim { key, message, sig }) {
+        Self::check_all([self], host)
+    }
+
+    /// The same check of several objects, which costs less than one of each. It does not say which one is wrong.
+    pub fn check_all<'a>(
+        all: impl IntoIterator<Item = &'a Self>,
+        host: PublicKey,
+    ) -> Result<(), Invalid>
+    where
+        T: 'a,
+    {
+        let mut claims = SmallVec::<[Claim; 4]>::new();
+        for Self { bytes, sig, by, .. } in all {
+            by.map_or(Ok(()), |warrant| warrant.verify(host))?;
+            claims.push(Claim {
+                key: by.map_or(host, |warrant| warrant.key),
+                message: Hash::of(&[T::LABEL, bytes]),
+                sig: *sig,
+            });
+        }
+        if !all_hold(&claims) {
             return Err(Invalid::Mismatch("the host's signature"));
         }
         Ok(())

@@ -67,6 +67,8 @@ impl Entry {
     /// What this entry shuts, if it is a closing.
     pub fn closes(&self) -> Option<Closes> {
         match self.effect {
+            // A sequel has no edit to bring back, and is made again when its cause returns.
+            Effect::Standing { .. } | Effect::RevokeInvite { .. } if self.is_hosts() => None,
             Effect::Standing { did, from, to, .. } => {
                 let leaves = to == Standing::Left && from == Some(Standing::Active);
                 let closes = leaves || matches!(to, Standing::Banned | Standing::Removed);
@@ -76,8 +78,6 @@ impl Entry {
                 Some(Closes::Profile { open: profile.open })
             }
             Effect::Door { approval: true, .. } => Some(Closes::Door {}),
-            // The host's own has no edit to bring back, and the next seal does the same.
-            Effect::RevokeInvite { .. } if self.is_hosts() => None,
             Effect::RevokeInvite { invite } => Some(Closes::Invite { invite }),
             Effect::RevokeKey { key } => Some(Closes::Key {
                 did: self.author,

@@ -172,7 +172,8 @@ impl HiddenGivers {
 }
 
 impl Wrapper {
-    pub(super) fn new(entry: &Entry, post: &Posted) -> Self {
+    /// The wrapper that a post's entry makes.
+    pub fn new(entry: &Entry, post: &Posted) -> Self {
         Self {
             seq: entry.seq,
             time_ms: entry.time_ms,
@@ -244,20 +245,23 @@ pub(super) fn find_mark(marks: &[Mark], index: u32) -> Result<usize, usize> {
     }
 }
 
+impl Entry {
+    /// The post whose mark this entry changes. It changes no other.
+    pub fn marked(&self) -> Option<PostAt> {
+        match self.effect {
+            Effect::Post(Posted { at, parent, .. }) => parent.map(|index| PostAt { index, ..at }),
+            Effect::Revise(Revised { at, .. })
+            | Effect::React(Reacted { at, .. })
+            | Effect::Hide { at, .. } => Some(at),
+            Effect::Retract { at, .. } => at,
+            _ => None,
+        }
+    }
+}
+
 #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 pub(super) fn apply_to_marks(marks: &mut Vec<Mark>, key: PageKey, entry: &Entry) {
-    let at = match entry.effect {
-        Effect::Post(Posted {
-            at,
-            parent: Some(index),
-            ..
-        }) => PostAt { index, ..at },
-        Effect::Revise(Revised { at, .. })
-        | Effect::React(Reacted { at, .. })
-        | Effect::Hide { at, .. }
-        | Effect::Retract { at: Some(at), .. } => at,
-        _ => return,
-    };
+    let Some(at) = entry.marked() else { return };
     debug_assert_eq!(
         key,
         PageKey::marks(at),

@@ -63,6 +63,9 @@ pub struct Waivers {
     pub members: Vec<Did>,
     /// Missing closings.
     pub closings: Vec<EditId>,
+    /// Members whose devices may read without their root key's word. An empty list means everyone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub devices: Option<Vec<Did>>,
 }
 
 /// One of those, as it is named to people: by a DID or an edit's id.
@@ -126,6 +129,8 @@ pub enum SealStep {
         key: PublicKey,
         others: Vec<PublicKey>,
     },
+    /// The author's root key vouches for these devices. This leaves the seal as it is, and needs none.
+    Vouched { epoch: u32, devices: Vec<PublicKey> },
     /// The author claims this closing.
     Claimed { closing: NamedClosing },
     /// These closings are back or outdone, and these devices are revoked.
@@ -283,6 +288,11 @@ impl Entry {
         }
     }
 
+    /// Whether it has a step that can change a seal.
+    pub fn moves_seal(&self) -> bool {
+        (self.seal_step()).is_some_and(|it| !matches!(it, SealStep::Vouched { .. }))
+    }
+
     /// Takes this entry's step, if it has one, in a group whose seal is `state`.
     pub fn step_seal(&self, state: &mut Option<Box<Seal>>) {
         if let Some(step) = self.seal_step() {
@@ -356,6 +366,7 @@ pub(super) fn apply(state: &mut Option<Box<Seal>>, entry: &Entry, step: &SealSte
             let others = others.iter().map(|&key| Some(key));
             seal.awaited.extend(others.map(|key| Awaited { did, key }));
         }
+        SealStep::Vouched { .. } => {}
         &SealStep::Claimed { closing } => {
             let id = entry.id;
             seal.claimed.push(Claimed { id, closing });

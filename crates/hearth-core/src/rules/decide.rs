@@ -130,6 +130,9 @@ impl<L: Ledger> Case<'_, L> {
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
             Action::Report { epoch, ref devices } => return self.report(epoch, devices),
+            Action::Vouch {
+                epoch, ref devices, ..
+            } => return self.vouch(epoch, devices),
             // It has come with no proof.
             Action::Prove { .. } => return Err(Reason::NoChange.into()),
             Action::Claim {
@@ -142,7 +145,37 @@ impl<L: Ledger> Case<'_, L> {
                 ref waive,
                 ref by,
             } => return self.end_seal(epoch, waive, by.as_deref()),
-            _ => self.not_barred(Barred::Edit(self.id), Reason::Abandoned)?,
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Timeout { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Recall { .. } => self.not_barred(Barred::Edit(self.id), Reason::Abandoned)?,
         }
 
         self.await_after(edit)?;
@@ -239,6 +272,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. }
             | Action::EndSeal { .. } => {

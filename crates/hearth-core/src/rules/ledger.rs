@@ -50,8 +50,8 @@ pub trait Ledger {
     fn has_room_for_stranger(&mut self) -> bool {
         true
     }
-    /// The page at `key`, about to be changed.
-    fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Self::Error>;
+    /// [Applies](Page::apply) the next entry to the page at `key`, which it touches.
+    fn apply(&mut self, key: PageKey, entry: &Entry) -> Result<(), Self::Error>;
     /// Adds the next entry to the log. The pages have it already.
     fn append(&mut self, entry: Entry);
     /// Stores the verdict on an edit that had none.

@@ -65,8 +65,10 @@ impl Ledger for MemoryLedger {
         Ok(self.memos.get(&key).cloned())
     }
 
-    fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Infallible> {
-        Ok(self.pages.entry(key).or_insert_with(|| Page::empty(key)))
+    fn apply(&mut self, key: PageKey, entry: &Entry) -> Result<(), Infallible> {
+        let page = self.pages.entry(key).or_insert_with(|| Page::empty(key));
+        page.apply(key, entry);
+        Ok(())
     }
 
     fn append(&mut self, entry: Entry) {

@@ -163,7 +163,7 @@ fn admit_edit<L: Ledger>(
         is_exposed: false,
     };
     let outcome = case.judge(run, place);
-    let (bars, paces) = (case.bars, case.paces);
+    let (bars, paces, is_new) = (case.bars, case.paces, case.returned_ms.is_none());
     let bans_again = (outcome.as_ref()).is_ok_and(|it| liftings::bans_again(edit, it));
     let decided = match outcome {
         Ok(effect) => {
@@ -184,6 +184,7 @@ fn admit_edit<L: Ledger>(
             if rules >= SIGHT_SINCE_RULES {
                 sight::note(ledger, &entry, signer.key)?;
             }
+            seal::vouching::note(ledger, &entry, is_new, rules)?;
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);
             returning::ranking::note_resumption(ledger, &entry, rules);
@@ -275,7 +276,7 @@ fn admit_edit<L: Ledger>(
 #[expect(clippy::expect_used, reason = "only members post")]
 fn save<L: Ledger>(ledger: &mut L, signer: &mut Signer, entry: Entry) -> Result<Decided, L::Error> {
     for key in entry.touches() {
-        ledger.page_mut(key)?.apply(key, &entry);
+        ledger.apply(key, &entry)?;
     }
     let mut made = Made::Other;
     match entry.effect {

@@ -65,7 +65,7 @@ pub fn plan<L: Ledger>(ledger: &mut L, was_ms: u64, now_ms: u64) -> Result<Vec<E
 pub fn enter<L: Ledger>(ledger: &mut L, entry: Entry) -> Result<(), L::Error> {
     super::seal::note(ledger, &entry)?;
     for key in entry.touches() {
-        ledger.page_mut(key)?.apply(key, &entry);
+        ledger.apply(key, &entry)?;
     }
     ledger.append(entry);
     Ok(())

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::returning::ranking;
 use super::{Decided, Ledger, Made, Memo, reset, seal};
 use crate::{Did, EditId, Effect, Entry, PageKey, PublicKey, Standing};
 
@@ -13,12 +14,16 @@ use crate::{Did, EditId, Effect, Entry, PageKey, PublicKey, Standing};
 pub const SINCE_RULES: u16 = 7;
 
 /// What a returning edit leaves to a sequel.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Rest {
     /// This member's post has taken its place, and its retraction was back first.
     Retraction(Did, EditId),
     /// A hand-over has made this member the owner, and they were put out while it was lost.
     Reinstatement(Did),
+    /// Such a member no longer owns the group, so what put them out has this effect again.
+    Expulsion(Effect),
+    /// A revoked device has shown a void proof that it retracted this post.
+    Hiding(EditId),
 }
 
 /// Names what the last run has left, oldest first.
@@ -44,8 +49,11 @@ impl Rest {
         self,
         ledger: &mut L,
         host: &PublicKey,
+        id: EditId,
     ) -> Result<Option<(Did, Effect)>, L::Error> {
         Ok(match self {
+            Self::Expulsion(effect) => Some((Did::of(host), effect)),
+            Self::Hiding(post) => ranking::hiding(ledger, post, id)?.map(|it| (Did::of(host), it)),
             Self::Retraction(owner, post) => match ledger.decided(&post)? {
                 Some(Decided::Saved {
                     made: Made::Post(at, _),
@@ -80,24 +88,38 @@ pub fn next<L: Ledger>(ledger: &mut L, rules: u16, now_ms: u64) -> Result<Option
     let Some(host) = host.filter(|_| rules >= SINCE_RULES) else {
         return Ok(None);
     };
+    let seq = ledger.head() + 1;
+    let id = reset::id_of(seq, now_ms);
     let due = match end_an_invite(ledger)? {
         Some(effect) => Some((Did::of(&host), effect)),
-        None => finish_next(ledger, &host)?,
+        None => finish_next(ledger, &host, id)?,
     };
-    let seq = ledger.head() + 1;
     Ok(due.map(|(author, effect)| Entry {
         seq,
         time_ms: now_ms,
-        id: reset::id_of(seq, now_ms),
+        id,
         author,
         effect,
     }))
 }
 
+/// The same for an audit that has come to `entry`. It sees no rejected edit, so it takes the host's word
+/// that one called for a hiding.
+pub fn audited<L: Ledger>(
+    ledger: &mut L,
+    rules: u16,
+    entry: &Entry,
+) -> Result<Option<Entry>, L::Error> {
+    if let Effect::Hide { post, .. } = entry.effect {
+        Rest::Hiding(post).leave(ledger)?;
+    }
+    next(ledger, rules, entry.time_ms)
+}
+
 /// Whether a returning edit has yet to get its sequel. That is never so between commands, unless the host has cheated.
 pub fn is_left_out<L: Ledger>(ledger: &mut L) -> Result<bool, L::Error> {
     match ledger.page(PageKey::Core)?.core().and_then(|it| it.host) {
-        Some(host) => Ok(finish_next(ledger, &host)?.is_some()),
+        Some(host) => Ok(finish_next(ledger, &host, reset::id_of(0, 0))?.is_some()),
         None => Ok(false),
     }
 }
@@ -106,10 +128,11 @@ pub fn is_left_out<L: Ledger>(ledger: &mut L) -> Result<bool, L::Error> {
 fn finish_next<L: Ledger>(
     ledger: &mut L,
     host: &PublicKey,
+    id: EditId,
 ) -> Result<Option<(Did, Effect)>, L::Error> {
     while let Some([rest, later @ ..]) = Unfinished.get(ledger)?.as_deref() {
         Unfinished.put(ledger, &later.to_vec());
-        if let Some(due) = rest.finish(ledger, host)? {
+        if let Some(due) = rest.clone().finish(ledger, host, id)? {
             return Ok(Some(due));
         }
     }

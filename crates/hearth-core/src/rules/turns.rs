@@ -174,8 +174,7 @@ impl<L: Ledger> Case<'_, L> {
                     self.is_exposed = true;
                 }
             }
-            // A copy is sent on purpose, whatever its clock says.
-            if run.first_sending(place).is_none()
+            if !self.is_sent_in_spite(run.first_sending(place))?
                 && self.is_behind_unheard_failure(&run.edits[place].1)?
             {
                 self.is_exposed = true;

@@ -19,6 +19,8 @@ use crate::{Did, Edit, EditId, OpenRun, PublicKey, Reason, Rejection};
 
 /// The first version of the rules that does this.
 const SINCE_RULES: u16 = 6;
+/// The first that does so for any copy.
+const COPIES_SINCE_RULES: u16 = 7;
 /// How many of an author's newest failures count.
 const KEPT: usize = 64;
 /// How many devices are remembered to know of one. Any other has a text rejected once more.
@@ -185,6 +187,20 @@ fn named_by(text: &Edit, all: &[Failure]) -> Option<(PublicKey, EditId)> {
 }
 
 impl<L: Ledger> Case<'_, L> {
+    /// Whether a text is a copy of `first`, and its author may have been told that a failure stopped that one. It is
+    /// then sent on purpose, whatever its clock says. A rejection for anything else has told them of no failure.
+    pub(super) fn is_sent_in_spite(&mut self, first: Option<EditId>) -> Ruling<bool, L> {
+        let Some(first) = first else {
+            return Ok(false);
+        };
+        Ok(match self.decided(&first)? {
+            Some(Decided::Rejected(why)) if self.rules >= COPIES_SINCE_RULES => {
+                matches!(why.reason, Reason::DependencyRejected | Reason::Abandoned)
+            }
+            _ => true,
+        })
+    }
+
     /// Whether this text would gain a reader by the failure of another device's edit.
     pub(super) fn is_behind_unheard_failure(&mut self, text: &Edit) -> Ruling<bool, L> {
         let all =

@@ -236,9 +236,6 @@ pub enum Wait {
     /// The host has lost data, and the group takes only what returns or tightens until its
     /// [seal](crate::rules::seal) ends.
     Sealed,
-    /// The host is too old to read this edit, or one that it waits for. A client concludes this from
-    /// a refusal, and no server sends it.
-    OldHost,
     /// The edit is in the log, but no majority of the replicas is known to have its text on disk.
     Text,
     /// The operator has given up the group's shard. It answers again only if its disks return.

@@ -103,7 +103,7 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// An edit that is taken back after a loss was a member's, whatever they are now.
-    fn is_active(&mut self) -> Ruling<bool, L> {
+    pub(super) fn is_active(&mut self) -> Ruling<bool, L> {
         if self.returned_ms.is_some() {
             return Ok(true);
         }

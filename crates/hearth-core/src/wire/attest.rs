@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::call::EditVerdict;
 use crate::rules::Closing;
-use crate::{Attestation, Closings, EditId, GroupId, Seq, Signed};
+use crate::{Attestation, Closings, EditId, GroupId, PublicKey, Seq, Signed};
 
 /// Asks for proof of the verdicts on edits of the member whose pass comes with the call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,9 @@ pub struct Attestations {
     /// leaves it out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub report: Option<bool>,
+    /// The asker's devices that are vouched for, if the group is private and the others may not read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vouched: Option<Vec<PublicKey>>,
 }
 
 /// What stands between a group and a wider audience.

@@ -14,8 +14,6 @@ use crate::{
 
 /// The label under which both ends export 32 bytes from their TLS session, with no context.
 pub const SESSION_LABEL: &[u8] = b"EXPORTER-hearth-server";
-/// Release 0.2.0 put this among an [`Approach`]'s URLs to stand for any proxy, until a relay was revoked.
-pub const ANY_PROXY: &str = "*";
 /// The length of a challenge whose server shows its identity. Those of earlier releases are shorter.
 pub const CHALLENGE_BYTES: usize = 100;
 

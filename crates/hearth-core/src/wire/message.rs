@@ -1,6 +1,8 @@
 //! The messages on the WebSocket. Each is two DAG-CBOR objects, as in AT Protocol's streams: the
 //! header `{op: 1, t: "#name"}`, then the payload.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 use super::call::{Body, BodyRef, Paid};
@@ -41,7 +43,7 @@ macro_rules! messages {
             /// Reads one WebSocket message. A kind that this version does not know gives `None`,
             /// and is to be ignored.
             pub fn decode(mut bytes: &[u8]) -> Result<Option<Self>, Invalid> {
-                let header: Header<String> = cbor::decode_first(&mut bytes)?;
+                let header = header_of(&mut bytes)?;
                 match (header.op, header.t.as_deref()) {
                     $((MESSAGE, Some($tag)) => cbor::decode(bytes).map(|payload| Some(Self::$variant(payload))),)*
                     (ERROR, _) => cbor::decode(bytes).map(|problem| Some(Self::Error(problem))),
@@ -50,6 +52,23 @@ macro_rules! messages {
             }
         }
     };
+}
+
+/// Reads a message's header. The usual bytes, `{t: a short text, op: 1}`, need no decoder.
+fn header_of<'a>(bytes: &mut &'a [u8]) -> Result<Header<Cow<'a, str>>, Invalid> {
+    if let [0xa2, 0x61, b't', head @ 0x60..0x78, rest @ ..] = *bytes
+        && let Some((name, rest)) = rest.split_at_checked(usize::from(head - 0x60))
+        && let Some((name, rest)) = str::from_utf8(name)
+            .ok()
+            .zip(rest.strip_prefix(b"\x62op\x01"))
+    {
+        *bytes = rest;
+        let (op, t) = (MESSAGE, Some(name.into()));
+        return Ok(Header { op, t });
+    }
+    let Header::<String> { op, t } = cbor::decode_first(bytes)?;
+    let t = t.map(Cow::from);
+    Ok(Header { op, t })
 }
 
 fn join(op: i8, t: Option<&str>, payload: &impl Serialize) -> Vec<u8> {

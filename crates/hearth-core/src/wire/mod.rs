@@ -21,14 +21,13 @@ pub use self::call::{Call, Reply};
 pub use self::confirmation::{Confirmation, HeadProof, Renew, SignedHeads};
 pub use self::endorsement::{ENDORSES_SINCE_RULES, Endorse, Endorsed, Endorsement};
 pub use self::identity::{
-    ANY_PROXY, Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session,
-    issuer_of,
+    Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session, issuer_of,
 };
 pub use self::message::*;
 pub use self::pass::Pass;
 pub use self::poll::{ChannelCount, GroupHead, Heads, Poll, Summarise, Summary, Terms};
 pub use self::post::{PostStatus, PostView, ReactionCount};
-pub use self::problem::{Outsider, Problem, ProblemCode};
+pub use self::problem::{Awaits, Outsider, Problem, ProblemCode};
 pub use self::submit::{Answered, AttachedBody, Outcome, Submission};
 
 /// The path of the WebSocket.

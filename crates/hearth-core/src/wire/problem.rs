@@ -16,6 +16,9 @@ pub struct Problem {
     /// Where the asker stands, if a private group that knows them and their key refuses them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asker: Option<Box<Outsider>>,
+    /// What a private group waits for after a loss, if it refuses a current member only for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaits: Option<Awaits>,
     /// The newest version of the rules that is known to whoever found a request invalid.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rules: Option<u16>,
@@ -25,12 +28,6 @@ pub struct Problem {
 }
 
 impl Problem {
-    /// Whether a server may have refused an edit only because it does not know this version of the
-    /// rules. One that names no version is sure to know only the first.
-    pub fn may_be_for_lack_of(&self, rules: u16) -> bool {
-        self.error == ProblemCode::InvalidRequest && self.rules.unwrap_or(1) < rules
-    }
-
     /// The refusal of a server that has too much to do.
     pub fn busy(message: &str, retry_ms: u32) -> Self {
         Self {
@@ -56,6 +53,16 @@ pub struct Outsider {
     pub since: Seq,
 }
 
+/// What keeps current members from reading a private group after a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Awaits {
+    /// Its seal waits for someone who could have shut them out.
+    Seal,
+    /// Their root key has yet to vouch for their device.
+    Vouch,
+}
+
 /// The kinds of refusal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ProblemCode {
@@ -78,6 +85,7 @@ impl ProblemCode {
             error: self,
             message: message.into(),
             asker: None,
+            awaits: None,
             rules: None,
             retry_ms: None,
         }

@@ -158,3 +158,46 @@ fn a_line_of_heirs_that_spans_two_losses_ends_with_the_last_whoever_returns_firs
         assert!(host.is_ruled_by("bob"), "{order:?}");
     }
 }
+
+#[test]
+fn an_heir_who_was_brought_back_in_is_out_again_once_their_own_hand_over_returns() {
+    let member = did("ann");
+    let deeds = [
+        (ban("ann", true), Standing::Banned),
+        (Action::BanAndHide { member }, Standing::Banned),
+        (Action::Remove { member }, Standing::Removed),
+    ];
+    for (deed, standing) in deeds {
+        let mut host = Host::new();
+        let mut first = host.keep("owner", hand_over("ann"));
+        let mut second = host.keep("ann", hand_over("bob"));
+        host.restore();
+        host.keep("owner", deed.clone());
+        host.take_back(&mut first);
+        assert!(host.is_ruled_by("ann"));
+        host.take_back(&mut second);
+        assert!(host.is_ruled_by("bob"));
+        assert_eq!(host.standing("ann"), Some(standing));
+        let hides = matches!(deed, Action::BanAndHide { .. });
+        assert_eq!(host.core().hides(&member).is_some(), hides);
+        assert_eq!(host.entry(host.head()).closes(), None);
+        host.audit();
+    }
+}
+
+#[test]
+fn an_heir_who_passes_the_group_on_after_they_were_brought_back_in_stays_in() {
+    let mut host = Host::new();
+    let mut first = host.keep("owner", hand_over("ann"));
+    host.restore();
+    host.keep("owner", ban("ann", true));
+    host.take_back(&mut first);
+    host.back_up();
+    let mut second = host.keep("ann", hand_over("bob"));
+    assert_eq!(host.standing("ann"), Some(Standing::Active));
+    host.restore();
+    host.take_back(&mut second);
+    assert!(host.is_ruled_by("bob"));
+    assert_eq!(host.standing("ann"), Some(Standing::Active));
+    host.audit();
+}

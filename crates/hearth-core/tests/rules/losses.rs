@@ -311,7 +311,7 @@ impl Host {
             let rest = self.ledger.entries[ledger.entries.len()..].iter();
             for entry in rest.take_while(|it| it.is_hosts()) {
                 if entry.seal_step().is_none() && !entry.is_reset() {
-                    let Ok(due) = sequel::next(ledger, RULES_VERSION, entry.time_ms);
+                    let Ok(due) = sequel::audited(ledger, RULES_VERSION, entry);
                     assert_eq!(due.as_ref(), Some(entry));
                 }
                 let Ok(()) = reset::enter(ledger, entry.clone());

@@ -1,10 +1,10 @@
 //! The rules, told as short stories about one group.
 
 mod any_order;
+mod disowned;
 mod doubting;
 mod heirs;
 mod invites;
-mod known_issues;
 mod late_edits;
 mod losses;
 mod managing;
@@ -24,6 +24,7 @@ mod room;
 mod sealing;
 mod sight;
 mod stage;
+mod trusting;
 mod turns;
 mod twins;
 mod vouching;

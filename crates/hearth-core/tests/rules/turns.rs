@@ -66,8 +66,12 @@ fn post_behind(s: &mut Stage, name: &str, guard: EditId) -> Answer {
 }
 
 pub(crate) fn copy(s: &Stage, name: &str, first: &Written) -> Written {
+    copy_at(s, name, first, 1 << 20)
+}
+
+fn copy_at(s: &Stage, name: &str, first: &Written, created_us: u64) -> Written {
     let edit = Edit {
-        created_us: 1 << 20,
+        created_us,
         nonce: Nonce::of_copies(first.id),
         after: Some(first.id),
         action: Run::open(&first.run).unwrap().edits.remove(0).1.action,
@@ -407,6 +411,32 @@ fn another_devices_text_is_guarded_by_a_failure_that_it_cannot_have_known_of() {
             s.admit(&copy(&s, "ann/phone", &between));
         }
     }
+}
+
+#[test]
+fn so_is_the_copy_of_a_text_that_was_rejected_for_something_else() {
+    let mut s = Stage::new();
+    let limit = |read_only| Action::LimitChannel {
+        channel: s.general,
+        read_only: Some(read_only),
+        slow: None,
+        saw: None,
+    };
+    let (shut, open) = (limit(true), limit(false));
+    s.save("owner", shut);
+    let first = s.write("ann/phone", s.post());
+    assert!(matches!(s.send(&first), Answer::Rejected(it) if it.reason == Reason::ReadOnly));
+    s.save("owner", open);
+    let closing = set_public(&s, false);
+    assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
+    let answers = [(); 2].map(|()| {
+        s.now_ms += 1000;
+        let again = copy_at(&s, "ann/phone", &first, s.now_ms * 1000);
+        s.send(&again)
+    });
+    // The first rejection tells the phone.
+    assert_eq!(answers[0], rejected(Reason::DependencyRejected, None));
+    assert!(matches!(answers[1], Answer::Saved(_)));
 }
 
 /// The answer to an edit that is written and sent a second from now.

@@ -10,9 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::fence::Fence;
-use crate::home::Home;
 use crate::keys::KeyFiles;
-use crate::members::Member;
 
 /// Asks how to read a group's log from its host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,42 +46,8 @@ pub struct LogLocation {
     pub grant: Option<Signature>,
 }
 
-impl Home {
-    pub(crate) async fn locate_log(
-        &self,
-        member: &Member,
-        group: &str,
-    ) -> Result<LogLocation, Error> {
-        let group = self.group_named(member, group).await?;
-        let link = self.link.lock();
-        if link.servers().is_empty() {
-            let why = "no server is known; start the personal server with --server ADDRESS";
-            return Err(Error::Unavailable(why.into()));
-        }
-        Ok(LogLocation {
-            group,
-            servers: link.servers(),
-            host: link.host_key(),
-            serial: link.host().serial,
-            roots: link.network().roots().cloned(),
-            vetting: link.network().vetting(),
-            fence: (link.host().is_fenced).then(|| {
-                link.host()
-                    .fence
-                    .0
-                    .iter()
-                    .map(ToString::to_string)
-                    .collect()
-            }),
-            author: member.did,
-            key: member.device.key.public(),
-            grant: member.device.grant,
-        })
-    }
-}
-
 impl LogLocation {
-    pub(super) fn request(self, keys: &KeyFiles) -> Result<Request, Error> {
+    pub(crate) fn request(self, keys: &KeyFiles) -> Result<Request, Error> {
         let servers = self.servers.iter().map(|address| address.parse());
         let mut network =
             Network::new(servers.collect::<Result<_, _>>()?).with_vetting(self.vetting);

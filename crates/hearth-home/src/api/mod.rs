@@ -6,7 +6,7 @@
 
 mod apps;
 mod attachments;
-mod client;
+mod backups;
 mod following;
 mod identity;
 mod log;
@@ -15,10 +15,10 @@ mod notifying;
 mod peers;
 mod reading;
 mod records;
-pub(crate) mod routes;
 mod safety;
+mod searching;
 mod sign_ups;
-mod strict;
+pub(crate) mod strict;
 mod web;
 mod writing;
 
@@ -27,7 +27,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::apps::*;
 pub use self::attachments::*;
-pub use self::client::Client;
+pub use self::backups::*;
 pub use self::following::*;
 pub use self::identity::*;
 pub use self::log::*;
@@ -37,6 +37,7 @@ pub use self::peers::*;
 pub use self::reading::*;
 pub use self::records::*;
 pub use self::safety::*;
+pub use self::searching::*;
 pub use self::sign_ups::*;
 pub use self::web::*;
 pub use self::writing::*;
@@ -84,6 +85,8 @@ methods! {
     "set-sign-ups" SetSignUps -> SignUps,
     "remove-sign-up" RemoveSignUp -> SignUps,
     "list-sign-ups" ListSignUps -> SignUps,
+    "limit-sign-ups" LimitSignUps -> SignUps,
+    "back-up" BackUp -> Done,
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
     "weigh" Weigh -> Questions,
@@ -137,6 +140,9 @@ methods! {
     "list-pins" ListPins -> Pins,
     "locate-log" LocateLog -> LogLocation,
     "read" Read -> Timeline,
+    "get-post" GetPost -> OnePost,
+    "get-thread" GetThread -> Thread,
+    "search" SearchPosts -> FoundPosts,
     "follow" Follow -> Line,
     "list-withdrawals" ListWithdrawals -> Withdrawals,
 }

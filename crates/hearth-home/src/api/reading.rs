@@ -109,7 +109,7 @@ pub struct ForgetGroup {
     pub group: String,
 }
 
-/// Gives a group's seal the report by the member's root key.
+/// Has the member's root key vouch for this device, and report to a group's seal.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConfirmOwner {
     /// The group.

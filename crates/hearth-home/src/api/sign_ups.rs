@@ -24,6 +24,13 @@ pub struct RemoveSignUp {
     pub member: String,
 }
 
+/// Sets how many may sign up in any hour, in all groups together.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LimitSignUps {
+    /// It is 300 at first.
+    pub hourly: u32,
+}
+
 /// Asks for each group's terms.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSignUps {}
@@ -33,6 +40,8 @@ pub struct ListSignUps {}
 pub struct SignUps {
     /// Each one's terms.
     pub groups: Vec<SignUpTerms>,
+    /// How many may sign up in any hour.
+    pub hourly: u32,
 }
 
 /// One group's terms.

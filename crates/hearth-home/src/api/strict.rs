@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer};
 
 /// Refuses a field that `T` does not know. It cannot see into an enum that is untagged or has its tag
 /// among its fields, so such an enum must refuse them itself.
-pub(super) fn strictly<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+pub(crate) fn strictly<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
     reader: D,
 ) -> Result<T, D::Error> {
     let mut unknown = None;

@@ -2,7 +2,6 @@
 //!
 //! A group is named by its id or its name, and a channel or role by its name or its id.
 
-use hearth_core::page::Waiver;
 use hearth_core::{Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq};
 use serde::{Deserialize, Serialize};
 
@@ -146,12 +145,6 @@ pub enum Change {
     Retract { post: PostUri },
     /// Gives up on a pending edit that waits for one that is lost.
     Abandon { edit: EditId },
-    /// Reopens a sealed group to writes, and stops waiting for the members and closings in `waive`.
-    /// Only a host with rules before version 6 takes that from the owner.
-    EndSeal {
-        #[serde(default)]
-        waive: Vec<Waiver>,
-    },
 }
 
 /// The edits that one request made.

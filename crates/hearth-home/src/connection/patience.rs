@@ -2,7 +2,7 @@
 //!
 //! A write may look up several things before it is stored, and each wait has a limit of its own. On a silent host
 //! those add up, and so do the waits of the writes ahead of it. So the whole write gets one deadline, counted from
-//! its arrival, which [`Home::until`](crate::home::Home::until) and every call obey. Past it, the write goes on as
+//! its arrival, which [`until`](super::SharedLink::until) and every call obey. Past it, the write goes on as
 //! it would with no host in reach: it is stored on what is known here, or refused.
 
 use std::time::Duration;
@@ -55,10 +55,10 @@ mod tests {
     async fn writes_that_arrive_together_share_one_wait_for_a_silent_host() {
         let folder = tempfile::tempdir().unwrap();
         let home = Home::unconnected(folder.path()).await;
-        let member = home.member(None).await.unwrap();
+        let member = home.members.member(None).await.unwrap();
         let write = |group, change| {
             let once = None;
-            home.write(
+            home.writes.write(
                 &member,
                 WriteOnce {
                     group,

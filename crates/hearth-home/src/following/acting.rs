@@ -4,22 +4,14 @@
 //! operator has removed them. Their seats and records stay, but the host takes nothing in their name and
 //! they can open nothing here. So no duty of the server's, and no report, may rest on them.
 
-use std::collections::HashSet;
-
 use hearth_client::View;
-use hearth_core::wire::call::GetMembers;
-use hearth_core::{Device, Did, GroupId, MemberNo, PageKey};
+use hearth_core::{Device, Did, GroupId, PageKey};
 use rand::seq::IteratorRandom;
 
-use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
-use crate::store::members;
+use crate::link::Link;
+use crate::link::OwnerNo;
 
-/// An owner's number, in the epoch that gave it.
-pub(super) type OwnerNo = (Option<u32>, MemberNo);
-
-fn owner_of(view: &View) -> Option<OwnerNo> {
+pub(crate) fn owner_of(view: &View) -> Option<OwnerNo> {
     Some((view.epoch(), view.core()?.owner))
 }
 
@@ -67,54 +59,5 @@ impl Link {
             return None;
         };
         Some(self.is_home_of(&did))
-    }
-
-    /// The group's owner, if they are known to live here.
-    pub(crate) fn resident_owner(&mut self, group: GroupId) -> Option<Did> {
-        self.is_home_of_owner(group).filter(|it| *it)?;
-        Some(self.groups.get(&group)?.owner?.1)
-    }
-}
-
-impl Home {
-    /// Works out anew who has departed.
-    pub(crate) async fn review_residents(&self) -> Result<(), Error> {
-        let departed = self.db.read(members::departed).await?;
-        self.link.lock().departed = HashSet::from_iter(departed);
-        Ok(())
-    }
-
-    /// Asks the host for the owners whose rows no view holds. One that it does not tell is asked for
-    /// again when it is next needed.
-    pub(crate) async fn find_owners(&self) {
-        let groups = std::mem::take(&mut self.link.lock().unknown_owners);
-        for group in groups {
-            self.find_owner(group).await;
-        }
-    }
-
-    async fn find_owner(&self, group: GroupId) -> Option<()> {
-        let (device, owner) = {
-            let link = self.link.lock();
-            (
-                link.member_in(group)?,
-                owner_of(link.connection.peek().view(group)?)?,
-            )
-        };
-        let question = GetMembers {
-            group,
-            did: None,
-            key: None,
-            from: owner.1,
-            limit: Some(1),
-        };
-        let found = self
-            .call(&device, question)
-            .await
-            .ok()
-            .filter(|it| !it.stale)?;
-        let row = found.members.first().filter(|it| it.number == owner.1)?;
-        self.link.lock().followed(group)?.owner = Some((owner, row.did));
-        Some(())
     }
 }

@@ -6,8 +6,8 @@
 use hearth_client::Hints;
 use hearth_core::GroupId;
 
-use super::News;
-use crate::connection::{Link, Note};
+use crate::link::News;
+use crate::link::{Link, Note};
 
 impl Link {
     pub(crate) fn review_attention(&mut self) {
@@ -27,6 +27,7 @@ impl Link {
         let followed = &self.groups[&group];
         self.has_peers
             || followed.has_published_peers
+            || followed.unindexed.is_some()
             || followed.audience.is_some()
             || self.cargo.has_any_of(group)
             || self.returns.has_any_of(group)

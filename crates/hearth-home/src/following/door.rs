@@ -24,8 +24,8 @@ use hearth_client::{Client, View};
 use hearth_core::wire::call::MemberView;
 use hearth_core::{Device, Did, GroupId, Place};
 
-use super::News;
-use crate::connection::{Link, Note, Seat};
+use crate::link::News;
+use crate::link::{Link, Note, Seat};
 
 impl Link {
     /// The group's view, if there is one and `member` may see it.
@@ -125,7 +125,7 @@ impl Link {
         if seat.admission.ended > Some(place) {
             return;
         }
-        (seat.admission.answered, seat.refused) = (Some(place), false);
+        (seat.admission.answered, seat.refused, seat.awaits) = (Some(place), false, None);
         if let Some(row) = row {
             self.learn_standing(group, member, row.standing, row.since);
         }

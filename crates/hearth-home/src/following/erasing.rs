@@ -5,28 +5,13 @@
 //! read the group. Records that may have such a retraction wait here for a *sweep*, which asks the
 //! host.
 
-use std::collections::{HashMap, HashSet};
-use std::time::Instant;
-
 use hearth_client::View;
 use hearth_core::{Did, GroupId, PostUri, Seq};
 
-use super::News;
-use crate::connection::{Link, Note};
+use crate::link::News;
+use crate::link::{Link, Note};
 use crate::store::retractions::Known;
 use crate::store::sweeps::Swept;
-
-/// The members whose records in a group need a sweep.
-#[derive(Default)]
-pub(crate) struct Sweeps {
-    pub(crate) due: HashSet<(GroupId, Did)>,
-    /// Whether some are under way.
-    pub(crate) running: bool,
-    /// The retractions that are yet to be written. A full disk leaves them here.
-    pub(crate) heard: Vec<Known>,
-    /// Where `flush` has listed all of a member's posts as owed and has yet to see that paid, with its last deadline.
-    pub(crate) flushing: HashMap<(GroupId, Did), Instant>,
-}
 
 impl Link {
     /// Drops a post's bodies from the view and from all that waits to be sent, and keeps them out.
@@ -92,7 +77,7 @@ mod tests {
     use hearth_core::{Device, EditId, SecretKey};
 
     use super::*;
-    use crate::connection::Wanted;
+    use crate::link::Wanted;
     use crate::store::settings::Host;
 
     #[tokio::test]

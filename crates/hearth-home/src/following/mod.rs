@@ -7,86 +7,21 @@ mod acting;
 mod attention;
 mod door;
 mod erasing;
-mod files;
-mod news;
-mod upkeep;
-
-use std::ops::{Deref, DerefMut};
+mod seals;
+mod witnessing;
 
 use hearth_client::View;
-use hearth_client::home::{Admission, Room, Seat, Subscription};
+use hearth_client::home::{Admission, Seat};
 use hearth_core::wire::Problem;
 use hearth_core::{Did, GroupId, Place, Seq, Standing};
-use tokio::sync::broadcast;
 
-pub(crate) use self::erasing::Sweeps;
-pub(crate) use self::files::{Download, Files, Parts};
-use self::news::Audience;
-pub(crate) use self::news::News;
-pub(crate) use self::upkeep::Upkeep;
-use crate::api::Withdrawals;
-use crate::connection::{Link, Note};
+pub(crate) use self::acting::owner_of;
+pub(crate) use self::seals::ReadersKnown;
+use crate::link::{Followed, News};
+use crate::link::{Link, Note};
 use crate::store::groups::Membership;
 use crate::store::rooms;
-
-/// Bytes of bodies that a view holds.
-pub(crate) const VIEW_BODY_BYTES: usize = Room::HOME.body_bytes;
-
-/// A group that members here have to do with.
-#[derive(Default)]
-pub(crate) struct Followed {
-    subscription: Subscription,
-    /// The highest ticket that the view is known to be current for.
-    pub(crate) current: u64,
-    /// Whether a post has waited in vain for the view since it was fresh, or the host was reached.
-    pub(crate) was_awaited: bool,
-    pub(crate) upkeep: Upkeep,
-    /// Whether members have published addresses in it, or it has a channel for that.
-    pub(crate) has_published_peers: bool,
-    /// Who owned the group when that was last known.
-    owner: Option<(acting::OwnerNo, Did)>,
-    audience: Option<Audience>,
-}
-
-impl Deref for Followed {
-    type Target = Subscription;
-
-    fn deref(&self) -> &Subscription {
-        &self.subscription
-    }
-}
-
-impl DerefMut for Followed {
-    fn deref_mut(&mut self) -> &mut Subscription {
-        &mut self.subscription
-    }
-}
-
-impl Followed {
-    /// Starts listening, with the view at `seq`.
-    pub(crate) fn listen(&mut self, seq: Seq) -> broadcast::Receiver<News> {
-        self.audience
-            .get_or_insert_with(|| Audience::new(seq))
-            .listen()
-    }
-
-    /// What has been withdrawn after an entry of the view's epoch, as far as listeners need to know.
-    pub(crate) fn withdrawn_after(&self, place: Place) -> Option<Withdrawals> {
-        Some(self.audience.as_ref()?.withdrawn_after(place))
-    }
-
-    pub(crate) fn tell(&mut self, news: News) {
-        self.audience.take_if(|audience| !audience.tell(news));
-    }
-
-    /// The view began anew at the entry `seq`.
-    pub(crate) fn reset(&mut self, seq: Seq) {
-        self.audience.iter_mut().for_each(|it| it.jumped(seq));
-        self.upkeep.reshape();
-        self.began_anew();
-        self.tell(News::Changed);
-    }
-}
+use hearth_core::Device;
 
 impl Link {
     pub(crate) fn group_ids(&self) -> Vec<GroupId> {
@@ -164,7 +99,7 @@ impl Link {
     }
 
     /// Takes up a membership from the disk.
-    pub(crate) fn restore(&mut self, membership: Membership, admitted: Option<Place>) {
+    pub(crate) fn restore_seat(&mut self, membership: Membership, admitted: Option<Place>) {
         let seat = Seat {
             admission: Admission {
                 given: admitted,
@@ -354,7 +289,18 @@ impl Link {
         if let Some(asker) = asker.filter(|_| self.seat(group, &member).is_some()) {
             self.learn_standing(group, member, asker.standing, asker.since);
         }
+        let was_awaited = self.awaits((group, member));
         self.refuse(group, member);
+        if let Some(seat) = self.seat(group, &member) {
+            seat.awaits = problem.awaits;
+        }
+        if let Some(awaits) = problem.awaits {
+            self.keep_seat(group, member);
+            // This server may have the word or the report that is wanted.
+            if Some(awaits) != was_awaited {
+                self.returns.hurry((group, member));
+            }
+        }
     }
 
     /// A member's pass is of no use.
@@ -362,7 +308,7 @@ impl Link {
         self.note_last_channels(group, member);
         self.shut_out(group, member);
         if let Some(seat) = self.seat(group, &member) {
-            seat.refused = true;
+            (seat.refused, seat.awaits) = (true, None);
         }
     }
 
@@ -380,6 +326,17 @@ impl Link {
     pub(crate) fn warm(&mut self, group: GroupId) {
         if let Some(followed) = self.groups.get_mut(&group) {
             followed.warm(self.connection.client(), group);
+        }
+    }
+}
+
+impl Link {
+    /// Signs for a member with `device` from now on, and offers their records to the host.
+    pub(crate) fn add_device(&mut self, device: Device) {
+        let did = device.author;
+        self.client().hold(device.clone());
+        if self.devices.insert(did, device).is_some() {
+            self.renew_passes(&did);
         }
     }
 }

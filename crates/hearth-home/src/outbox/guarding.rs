@@ -5,38 +5,14 @@
 //! texts that neither holds then, and those that were *stopped*: given up here with no verdict, because
 //! the host could not judge them or an earlier release did not ask it to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hearth_core::rules::Exclusion;
 use hearth_core::{Answer, Did, EditId, GroupId, Verdict, Wait};
 
-use crate::connection::{Link, Note};
-use crate::returning::Pair;
+use crate::link::Pair;
+use crate::link::{Link, Note};
 use crate::store::edits::{Fate, NOT_SENT_WITH_POST, Stored};
-
-#[derive(Default)]
-pub(crate) struct Guarding {
-    /// The edits that are stopped. The disk may not say so yet.
-    pub(crate) stopped: BTreeSet<EditId>,
-    /// The pending edits that would shut someone out, each with whether it is a resend.
-    pending: BTreeMap<EditId, bool>,
-    /// Those that have failed to.
-    failed: BTreeSet<(Pair, EditId)>,
-    /// Those of other devices, pending or failed, that no text of this one has named yet.
-    pub(crate) unnamed: BTreeSet<(Pair, EditId)>,
-    /// Those that an export has without a verdict. Its texts may come in a later request.
-    imported: BTreeSet<EditId>,
-}
-
-impl Guarding {
-    /// The newest failure of another device's that the host does not know this one to have heard of.
-    /// The next text names it, or the host would reject that text as written in ignorance.
-    pub(crate) fn take_unnamed(&mut self, pair: Pair) -> Option<EditId> {
-        let all = (pair, EditId([0; 28]))..=(pair, EditId([u8::MAX; 28]));
-        let failed = self.unnamed.extract_if(all, |it| self.failed.contains(it));
-        failed.last().map(|(_, id)| id)
-    }
-}
 
 impl Link {
     /// Takes note of an edit that is on disk. The client learns of its guards, if it may be sent.

@@ -1,6 +1,5 @@
 //! Handing the edits that are on disk to the client, which sends each until it has a verdict.
 
-mod errands;
 mod guarding;
 
 use hearth_client::Queued;
@@ -9,15 +8,13 @@ use hearth_core::wire::{AttachedBody, Submission};
 use hearth_core::{Action, Answer, Class, Did, EditId, Grounds, GroupId, Standing};
 use tokio::time::Instant;
 
-pub(crate) use self::errands::Errands;
-pub(crate) use self::guarding::Guarding;
 use crate::Error;
-use crate::connection::{Link, Seat};
+use crate::link::{Link, Seat};
 use crate::store::edits::{Fate, Stored};
 
 impl Link {
     /// Sends an edit that is on disk, until it has a verdict.
-    pub(crate) fn send(
+    pub(crate) fn send_edit(
         &mut self,
         stored: &Stored,
         record: Option<Body>,
@@ -25,7 +22,7 @@ impl Link {
     ) -> Result<(), Error> {
         self.note_withdrawal(stored);
         if stored.revokes().is_some() && stored.fate == Fate::Pending {
-            self.note(crate::connection::Note::Revoking(stored.id()));
+            self.note(crate::link::Note::Revoking(stored.id()));
         }
         // A retraction that a member is waiting on must not be held behind edits that return.
         let is_urgent = !backlog && stored.edit.action.class() == Class::Withdrawal;
@@ -34,7 +31,7 @@ impl Link {
                 .returns
                 .hold((stored.group, stored.author), stored.id())
         {
-            self.expect(stored);
+            self.keep_place(stored);
             self.keep_seat(stored.group, stored.author);
             return Ok(());
         }
@@ -59,7 +56,7 @@ impl Link {
         let device = self.devices.get(&stored.author);
         match device.filter(|device| device.key.public() == stored.key) {
             _ if stored.is_textless || self.textless.contains(&(stored.author, stored.id())) => {
-                self.expect(stored);
+                self.keep_place(stored);
                 self.textless.insert((stored.author, stored.id()));
             }
             Some(device) => {
@@ -75,11 +72,11 @@ impl Link {
             }
             // A revocation must not wait behind what the revoked key signed.
             None if matches!(stored.edit.action, Action::RevokeKey { .. }) => {
-                self.expect(stored);
+                self.keep_place(stored);
                 self.carry(stored, record, backlog, None)?
             }
             None => {
-                self.expect(stored);
+                self.keep_place(stored);
                 self.errands.add(stored);
             }
         }
@@ -94,7 +91,7 @@ impl Link {
     }
 
     /// Keeps a member's later edits behind one that is not pushed to the client now.
-    pub(crate) fn expect(&mut self, stored: &Stored) {
+    pub(crate) fn keep_place(&mut self, stored: &Stored) {
         if stored.fate == Fate::Pending {
             let Stored { group, author, .. } = *stored;
             (self.client()).expect(group, author, stored.key, stored.id(), &stored.edit);
@@ -176,5 +173,27 @@ impl Link {
         self.retries.remove(&id);
         self.waits.end(Instant::now(), group, id);
         self.moves.remove(&id);
+    }
+}
+
+impl Link {
+    /// Tells the waits of a withdrawal that is being sent.
+    pub(crate) fn note_withdrawal(&mut self, stored: &Stored) {
+        if let Action::Retract { post: edit } | Action::Abandon { edit } = stored.edit.action {
+            self.waits.withdraw(stored.id(), edit);
+        }
+    }
+}
+
+impl Link {
+    /// Adds this device's word to an edit's proof. Only the host knows whether the proof's key is replaced.
+    pub(crate) fn vouch_for(&self, stored: &Stored, grounds: Grounds) -> Grounds {
+        let may_count = stored.edit.action.is_ranked();
+        match (grounds, self.devices.get(&stored.author)) {
+            (Grounds::Attested(proofs), Some(device)) if may_count => {
+                Grounds::vouched(device, stored.id(), proofs)
+            }
+            (other, _) => other,
+        }
     }
 }

@@ -9,30 +9,29 @@ use hearth_core::wire::call::Body;
 use hearth_core::{Action, Cid, Did, EditId, FORMAT_VERSION, GroupId, Invalid, PostUri};
 use rusqlite::Connection;
 
+use super::Owning;
 use super::believing::{frees_texts_unproved, is_believed, is_suspect};
 use crate::Error;
 use crate::api::{
     Archive, EditState, Export, Import, Imported, Item, KnownDevice, ListRecords, OwnRecord,
     PAGE_ITEMS, Records,
 };
-use crate::connection::{Link, Note};
-use crate::home::Home;
+use crate::link::{Link, Note};
 use crate::members::Member;
-use crate::peers::whole_item;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
+use crate::store::prepared::Prepared;
 use crate::store::recovered::{self, Recovered};
 use crate::store::{attestations, blocks, closings, offers, returning, uploads};
 use crate::store::{guesses, members, records, retractions, settings};
 use crate::views::{CONFIRM_PATIENCE, text_of};
-use crate::writes::Prepared;
 use hearth_core::{Attestation, Grounds, PublicKey, Signed};
 use std::collections::{BTreeSet, HashSet};
 
 /// A page of an export ends with the edit that takes it past this size.
 const PAGE_BYTES: usize = 2 << 20;
 
-impl Home {
+impl Owning {
     pub(crate) async fn records(
         &self,
         member: &Member,
@@ -40,7 +39,7 @@ impl Home {
     ) -> Result<Records, Error> {
         let did = member.did;
         let only = match request.group {
-            Some(name) => Some(self.group_named(member, &name).await?),
+            Some(name) => Some(self.views.group_named(member, &name).await?),
             None => None,
         };
         let all = move |db: &_| Ok((recovered::all(db, &did)?, with_records(db, &did)?));
@@ -160,9 +159,9 @@ impl Home {
         let host = self.link.lock().host().key;
         let checked = tokio::task::spawn_blocking(move || Checked::of(did, host, items)).await;
         let checked = checked.map_err(std::io::Error::other)??;
-        let turn = self.turn(member).await;
+        let turn = self.intake.turn(member).await;
         self.link.lock().assume_epoch(checked.epoch);
-        self.save(false).await?;
+        self.driver.save(false).await?;
         let edits = checked.edits.iter().map(|it| &it.stored);
         let open = self.link.lock().open_in_import(edits);
         let (checked, imported) = self.take_in(did, checked, &open, false).await?;
@@ -170,7 +169,7 @@ impl Home {
         // Where the member stands is for the host to say, not the file.
         let groups = (checked.memberships.iter().map(|it| it.group))
             .filter(|&group| !self.link.lock().has_forgotten(group, &did));
-        join_all(groups.map(|group| self.visit(member, group, CONFIRM_PATIENCE))).await;
+        join_all(groups.map(|group| self.views.visit(member, group, CONFIRM_PATIENCE))).await;
         if is_last {
             self.await_sweeps().await;
         }
@@ -192,7 +191,7 @@ impl Home {
         // A failure that is heard of from here on reaches the disk after the texts, and guards them there.
         let has_pending = (checked.edits.iter()).any(|it| it.stored.fate == Fate::Pending);
         let _saving = match has_pending && !is_urgent {
-            true => Some(self.saving.lock().await),
+            true => Some(self.driver.saving.lock().await),
             false => None,
         };
         add_guards(&self.link.lock(), &mut checked.edits);
@@ -211,7 +210,7 @@ impl Home {
             add_guards(&link, &mut added);
             checked.take_up(&mut link, added)?
         };
-        self.changed.notify_waiters();
+        self.link.changed.notify_waiters();
         Ok((checked, imported))
     }
 }
@@ -546,9 +545,42 @@ impl Checked {
             }
             if edit.stored.fate == Fate::Pending {
                 imported.pending += 1;
-                link.send(&edit.stored, edit.record, edit.backlog)?;
+                link.send_edit(&edit.stored, edit.record, edit.backlog)?;
             }
         }
         Ok(imported)
     }
+}
+
+/// An edit as it goes to another of its author's servers, or into an export.
+pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<peer::Item, Error> {
+    let pins = stored
+        .uri()
+        .filter(|_| stored.edit.action.content().is_some());
+    let erased = pins.map_or(Ok(false), |uri| {
+        records::is_retracted(db, stored.group, &uri)
+    })?;
+    let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
+    let parts = stored.parts(db, record.as_ref())?;
+    let private = stored.is_private && stored.seq().is_none();
+    let guards = stored.seq().map_or(stored.guards, |_| Vec::new());
+    let (verdict, refusal) = match stored.fate {
+        Fate::Pending if !guards.is_empty() => (None, Some(edits::NOT_SENT_PAST_BAN.into())),
+        _ if stored.awaits_text => (None, None),
+        fate => fate.parts(),
+    };
+    Ok(peer::Item {
+        attestations: Vec::new(),
+        withheld: false,
+        private,
+        unchaining: stored.unchaining,
+        guards,
+        parts,
+        run: stored.run,
+        uncached: record.as_ref().is_some_and(|record| record.uncached),
+        body: record.map(|record| record.bytes),
+        erased,
+        verdict,
+        refusal,
+    })
 }

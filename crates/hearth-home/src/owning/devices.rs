@@ -6,27 +6,24 @@
 use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, stream};
-use hearth_core::format::run::grant_claim;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::{GetOwnPosts, GetVerdicts};
-use hearth_core::{Device, Did, Invalid, PublicKey, Signature, Standing, limits};
+use hearth_core::{Device, Invalid, PublicKey, limits};
 
+use super::Owning;
 use super::search::Traces;
 use crate::Error;
 use crate::api::{
     DeviceGrant, DeviceRequest, Devices, GrantDevice, Identity, KnownDevice, Phrase, PhraseState,
 };
-use crate::home::Home;
 use crate::keys::Seed;
+use crate::members::GROUPS_AT_ONCE;
 use crate::members::Member;
 use crate::store::{edits, members, settings};
 
-/// The groups that are asked at once whether a device is revoked.
-const GROUPS_AT_ONCE: usize = 64;
-
-impl Home {
+impl Owning {
     pub(crate) async fn phrase(&self, member: &Member) -> Result<Phrase, Error> {
-        let (did, phrase) = (member.did, self.root(member, None)?.phrase());
+        let (did, phrase) = (member.did, self.members.root(member, None)?.phrase());
         // A full or failing disk is when the phrase is needed most, so it is shown even if that cannot be noted.
         let _ = self
             .db
@@ -41,7 +38,7 @@ impl Home {
             .db
             .read(move |db| settings::was_phrase_shown(db, did))
             .await?;
-        let only_here = !shown && self.identity(member).root_key_here;
+        let only_here = !shown && self.members.identity(member).root_key_here;
         Ok(PhraseState { only_here })
     }
 
@@ -50,11 +47,11 @@ impl Home {
         member: &Member,
         phrase: &str,
     ) -> Result<Identity, Error> {
-        let root = self.root(member, Some(phrase))?.key().public();
+        let root = self.members.root(member, Some(phrase))?.key().public();
         if self.keys.has(root) {
             self.keys.erase(root).await?;
         }
-        Ok(self.identity(member))
+        Ok(self.members.identity(member))
     }
 
     pub(crate) async fn request_device(&self) -> Result<DeviceRequest, Error> {
@@ -71,7 +68,7 @@ impl Home {
     ) -> Result<DeviceGrant, Error> {
         let (did, GrantDevice { key, name, phrase }) = (member.did, request);
         Invalid::within("a device's name in bytes", name.len(), limits::NAME_BYTES)?;
-        let root = self.root(member, phrase.as_deref())?.key();
+        let root = self.members.root(member, phrase.as_deref())?.key();
         let known = self.devices(member).await?.devices;
         if key.is_weak()
             || key == root.public()
@@ -90,37 +87,9 @@ impl Home {
         self.db
             .write(move |db| members::note_device(db, &did, &device))
             .await?;
+        self.members.vouch_for(&root, &[key]).await?;
         let grant = format!("{did}-{key}-{}", Device::grant(&root, key));
         Ok(DeviceGrant { grant })
-    }
-
-    /// The device that a grant is for, which must be a key of this server's.
-    pub(crate) fn granted_device(&self, grant: &str) -> Result<Device, Error> {
-        let parsed = || -> Option<(Did, PublicKey, Signature)> {
-            let mut parts = grant.splitn(3, '-');
-            let (did, key) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-            let sig = parts.next()?.parse().ok()?;
-            grant_claim(&did, key, Some(sig))
-                .ok()??
-                .holds()
-                .then_some((did, key, sig))
-        };
-        let (author, key, sig) = parsed().ok_or_else(|| {
-            Error::Invalid(
-                "this is not a grant; copy all that `hearth device grant` printed".into(),
-            )
-        })?;
-        let seed = self.keys.load(key)?.ok_or_else(|| {
-            Error::NotFound(
-                "this grant is for another server's key; run `hearth device request` here first"
-                    .into(),
-            )
-        })?;
-        Ok(Device {
-            author,
-            key: seed.key(),
-            grant: Some(sig),
-        })
     }
 
     pub(crate) async fn devices(&self, member: &Member) -> Result<Devices, Error> {
@@ -141,7 +110,7 @@ impl Home {
         for key in self.devices(member).await?.pending {
             let is_online = self.link.lock().trouble().is_none();
             if is_online && !self.host_confirms_revocation(member, key).await? {
-                self.host_says_revoked(member, key).await?;
+                self.members.host_says_revoked(member, key).await?;
             }
         }
         self.devices(member).await
@@ -165,7 +134,7 @@ impl Home {
             signed: false,
         }));
         let mut is_confirmed = stream::iter(questions)
-            .map(|it| self.call(&member.device, it))
+            .map(|it| self.link.call(&member.device, it))
             .buffer_unordered(GROUPS_AT_ONCE)
             .any(|reply| {
                 std::future::ready(reply.is_ok_and(|it| !it.stale && !it.verdicts.is_empty()))
@@ -174,6 +143,7 @@ impl Home {
         let logged_in = self.db.read(move |db| members::logged_in(db, &did, key));
         if let Some(group) = logged_in.await?.filter(|_| !is_confirmed) {
             is_confirmed = self
+                .views
                 .own_posts(member, GetOwnPosts::after(group, 0))
                 .await
                 .is_ok();
@@ -183,30 +153,6 @@ impl Home {
             self.db.write(note).await?;
         }
         Ok(is_confirmed)
-    }
-
-    /// Whether a device of the member's is revoked, as far as this server or the host knows.
-    pub(crate) async fn is_revoked(&self, member: &Member, key: PublicKey) -> Result<bool, Error> {
-        let did = member.did;
-        let known = self.db.read(move |db| members::is_revoked(db, &did, key));
-        Ok(known.await? || self.host_says_revoked(member, key).await?)
-    }
-
-    /// Each of the member's groups is asked, since a revocation may have reached only one.
-    async fn host_says_revoked(&self, member: &Member, key: PublicKey) -> Result<bool, Error> {
-        let did = member.did;
-        let mut joined = self.link.lock().memberships(&did);
-        joined.retain(|it| it.standing == Some(Standing::Active));
-        let revoked = stream::iter(joined)
-            .map(|it| self.group_says_revoked(&member.device, (it.group, did, key)))
-            .buffer_unordered(GROUPS_AT_ONCE)
-            .any(std::future::ready)
-            .await;
-        if revoked {
-            let note = move |db: &_| members::note_enforced(db, &did, key);
-            self.db.write(note).await?;
-        }
-        Ok(revoked)
     }
 
     /// Learns of the member's other devices, lost ones included, from what they signed.
@@ -239,25 +185,5 @@ impl Home {
         });
         noted.await.and(searched)?;
         self.devices(member).await
-    }
-
-    /// The member's root key: from their phrase, or else from this server.
-    pub(crate) fn root(&self, member: &Member, phrase: Option<&str>) -> Result<Seed, Error> {
-        let public = member.did.root_key()?;
-        let Some(phrase) = phrase else {
-            return self.keys.load(public)?.ok_or_else(|| {
-                Error::NotFound(
-                    "your root key is not on this server; it is your recovery phrase".into(),
-                )
-            });
-        };
-        let seed = Seed::from_phrase(phrase)?;
-        if seed.key().public() != public {
-            return Err(Error::Invalid(format!(
-                "this phrase is not that of {}; check it, and --as",
-                member.did
-            )));
-        }
-        Ok(seed)
     }
 }

@@ -10,19 +10,19 @@ use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Cid, GroupId, PostUri, Record};
 
 use super::Checked;
+use super::Owning;
 use crate::Error;
 use crate::api::{FetchRecords, FetchedRecords};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::groups::Membership;
-use crate::store::records;
 use crate::store::recovered::Recovered;
+use crate::store::{records, restored, rooms};
 use crate::views::{CONFIRM_PATIENCE, attachments};
 
 /// One call asks for records until they have this many bytes.
 const CALL_BYTES: u32 = 64 << 10;
 
-impl Home {
+impl Owning {
     /// Takes up a group, and fetches what this server lacks of the member's posts in one stretch of its log.
     pub(crate) async fn fetch_records(
         &self,
@@ -30,11 +30,19 @@ impl Home {
         FetchRecords { group, after }: FetchRecords,
     ) -> Result<FetchedRecords, Error> {
         let (owner, versions) = (member.did, true);
+        let unchecked = self.db.read(move |db| restored::groups_of(db, &owner));
+        if unchecked.await?.contains(&group) {
+            self.check_posts(member, group).await?;
+        }
         let request = GetOwnPosts {
             versions,
             ..GetOwnPosts::after(group, after)
         };
-        let list = self.own_posts(member, request).await.map_err(failure)?;
+        let list = self
+            .views
+            .own_posts(member, request)
+            .await
+            .map_err(failure)?;
         if after == 0 && !self.link.lock().has_forgotten(group, &owner) {
             let (standing, since) = (None, 0);
             let memberships = vec![Membership {
@@ -52,7 +60,7 @@ impl Home {
             )
             .await?;
             // Someone who has gone from a private group is refused, and so learns where they stand.
-            self.visit(member, group, CONFIRM_PATIENCE).await.ok();
+            self.views.visit(member, group, CONFIRM_PATIENCE).await.ok();
         }
         let current = list
             .posts
@@ -107,6 +115,7 @@ impl Home {
                 .map(|&(uri, it)| BodyRef { uri, cid: it.cid }),
         );
         let reply = self
+            .link
             .call(
                 &member.device,
                 GetBodies {
@@ -136,7 +145,7 @@ impl Home {
                 parts.extend(new.into_iter().filter_map(|it| it.bytes));
                 Ok(())
             };
-            let fetched = self.fetch_parts(member, ask, came).await;
+            let fetched = self.views.fetch_parts(member, ask, came).await;
             whole += u64::from(fetched.is_ok());
             checked.recovered.push(Recovered {
                 group,
@@ -166,7 +175,12 @@ impl Home {
 
     async fn keep(&self, member: &Member, mut checked: Checked) -> Result<(), Error> {
         checked.is_fetched = true;
-        let _turn = self.turn(member).await;
+        let did = member.did;
+        let room = self.db.read(move |db| rooms::of(db, &did)).await?;
+        if !checked.recovered.is_empty() && room.is_some_and(|it| it.used() >= it.limit) {
+            return Err(rooms::full());
+        }
+        let _turn = self.intake.turn(member).await;
         self.take_in(member.did, checked, &Default::default(), false)
             .await
             .map(drop)

@@ -12,16 +12,16 @@ use hearth_core::wire::ProblemCode;
 use hearth_core::{Action, GroupId, PostUri, Reason, Verdict};
 use tokio::time::timeout;
 
+use super::Owning;
 use super::search::Traces;
 use crate::Error;
+use crate::accepting::writing;
 use crate::api::{DecideRetractions, EditState, Outbox, RetractAll, Retracting, Settle};
-use crate::connection::Note;
-use crate::home::Home;
+use crate::link::Note;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{groups, records, recovered, settings};
 use crate::views::CONFIRM_PATIENCE;
-use crate::writes::writing;
 
 /// How long the posts that are known here wait for the search, which may show them retracted.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 /// The retractions that are stored together.
 const RETRACTED_AT_ONCE: usize = 500;
 
-impl Home {
+impl Owning {
     pub(crate) async fn retract_all(
         &self,
         member: &Member,
@@ -39,7 +39,7 @@ impl Home {
         let (did, this) = (member.did, member.device.key.public());
         let memberships = self.link.lock().memberships(&did);
         let groups = match &request.group {
-            Some(name) => vec![self.group_to_change(member, name).await?],
+            Some(name) => vec![self.views.group_to_change(member, name).await?],
             None if memberships.is_empty() => {
                 return Err(Error::NotFound(
                     "this server knows none of your groups; name each by its id".into(),
@@ -52,7 +52,7 @@ impl Home {
             let mut joined = memberships.iter().filter(|it| it.standing.is_some());
             request.group.is_some() || joined.any(|it| it.group == *group)
         };
-        self.save(false).await?;
+        self.driver.save(false).await?;
         let marks = self.db.read(move |db| {
             let (epoch, mut marks) = (settings::host(db)?.epoch, groups::searched(db, &did)?);
             for group in edits::with_doubtful_retractions(db, &did, this)? {
@@ -71,7 +71,7 @@ impl Home {
         let (mut found, mut edits) = (untraced(), Vec::new());
         let (mut unsearched, mut refused) = (groups.clone(), Vec::new());
         {
-            let mut search = pin!(self.unless_silent(SEARCH_PATIENCE, async {
+            let mut search = pin!(self.link.unless_silent(SEARCH_PATIENCE, async {
                 for (group, traces) in &mut found {
                     let searched = self.search_posts(member, *group, traces).await;
                     match searched.map_err(|problem| problem.error) {
@@ -120,7 +120,7 @@ impl Home {
         found: Vec<(GroupId, Traces)>,
     ) -> Result<Vec<EditState>, Error> {
         let (did, this) = (member.did, member.device.key.public());
-        let turn = self.turn(member).await;
+        let turn = self.intake.turn(member).await;
         let own = self.db.read(move |db| {
             Ok((
                 edits::newest(db, &did, None, None)?,
@@ -167,15 +167,18 @@ impl Home {
             }
             for &post in traces.posts.difference(&traces.retracted) {
                 let retraction = writing(Action::Retract { post });
-                prepared.push(self.prepare(&member.device, Some(group), retraction)?);
+                prepared.push(
+                    self.intake
+                        .prepare(&member.device, Some(group), retraction)?,
+                );
             }
         }
-        self.save(false).await?;
-        let mut edits = self.states(&under_way).edits;
+        self.driver.save(false).await?;
+        let mut edits = self.intake.states(&under_way).edits;
         // A full disk has room only for a small transaction.
         while !prepared.is_empty() {
             let some = prepared.drain(..prepared.len().min(RETRACTED_AT_ONCE));
-            edits.extend(self.accept(some.collect()).await?);
+            edits.extend(self.intake.accept(some.collect()).await?);
         }
         drop(turn);
         let is_rejected = |it: &&Stored| matches!(it.fate, Fate::Decided(Verdict::Rejected(_)));
@@ -185,7 +188,9 @@ impl Home {
             && self.link.lock().trouble().is_none()
         {
             let (edits, wait_ms) = (vec![last.id], CONFIRM_PATIENCE.as_millis() as u32);
-            self.settle(member, Settle { edits, wait_ms }).await?;
+            self.writes
+                .settle(member, Settle { edits, wait_ms })
+                .await?;
         }
         Ok(edits)
     }
@@ -193,7 +198,7 @@ impl Home {
     /// The retractions that a revoked device signed, and that no other has signed since.
     pub(crate) async fn disowned_retractions(&self, member: &Member) -> Result<Outbox, Error> {
         let did = member.did;
-        Ok(self.states(
+        Ok(self.intake.states(
             &self
                 .db
                 .read(move |db| edits::disowned_retractions(db, &did))
@@ -207,7 +212,7 @@ impl Home {
         member: &Member,
         DecideRetractions { sign, only }: DecideRetractions,
     ) -> Result<Outbox, Error> {
-        let (did, _turn) = (member.did, self.turn(member).await);
+        let (did, _turn) = (member.did, self.intake.turn(member).await);
         if !sign {
             self.db
                 .write(move |db| edits::dismiss_retractions(db, &did))
@@ -226,12 +231,12 @@ impl Home {
         let meant = disowned.iter().filter(|it| sign && is_meant(it));
         let meant = HashSet::<_>::from_iter(meant.map(|it| (it.group, it.uri())));
         under_way.retain(|it| meant.contains(&(it.group, it.uri())));
-        let mut edits = self.states(&under_way).edits;
-        let again = offered
-            .into_iter()
-            .filter(is_meant)
-            .map(|it| self.prepare(&member.device, Some(it.group), writing(it.edit.action)));
-        edits.extend(self.accept(again.collect::<Result<_, _>>()?).await?);
+        let mut edits = self.intake.states(&under_way).edits;
+        let again = offered.into_iter().filter(is_meant).map(|it| {
+            self.intake
+                .prepare(&member.device, Some(it.group), writing(it.edit.action))
+        });
+        edits.extend(self.intake.accept(again.collect::<Result<_, _>>()?).await?);
         Ok(Outbox { edits })
     }
 }

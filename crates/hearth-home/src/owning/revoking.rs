@@ -4,21 +4,21 @@
 //! and a backup, know only of those in its own log. So each brings the root key's signature along,
 //! with which any of the member's servers repeats it in every group that the member has a place in.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::ListGroups;
-use hearth_core::{Action, Device, Did, GroupId, PublicKey, Reason, Signature, Standing, Verdict};
+use hearth_core::{Device, Did, GroupId, PublicKey, Signature, Standing};
 
+use super::Owning;
 use crate::Error;
+use crate::accepting::{Owed, reached};
 use crate::api::{FindGroups, Outbox, RevokeDevice};
-use crate::home::Home;
 use crate::members::Member;
-use crate::store::edits::{Fate, Stored};
+use crate::store::edits::Fate;
 use crate::store::groups::Membership;
-use crate::store::{edits, members};
-use crate::writes::{Prepared, writing};
+use crate::store::members;
 
 /// How often the server looks for a group that lacks a revocation.
 const SPREAD_PERIOD: Duration = Duration::from_secs(1);
@@ -26,40 +26,36 @@ const SPREAD_PERIOD: Duration = Duration::from_secs(1);
 /// All that decides which revocations a member's groups are owed.
 type Situation = (Vec<(PublicKey, Option<Signature>)>, Vec<Membership>);
 
-/// The revocations that some groups lack.
-#[derive(Default)]
-struct Owed {
-    edits: Vec<Prepared>,
-    /// A device that this server knows to be revoked, but cannot prove so.
-    unproven: Option<PublicKey>,
-}
-
-impl Home {
+impl Owning {
     pub(crate) async fn revoke_device(
         &self,
         member: &Member,
         request: RevokeDevice,
     ) -> Result<Outbox, Error> {
         let (did, key) = (member.did, request.key);
-        let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
+        let root = Device::root(self.members.root(member, request.phrase.as_deref())?.key());
         let sig = Device::revocation(&root.key, key);
         // If the host cannot tell now, the revocation is spread once it can.
         let found = self.unknown_groups(member).await.unwrap_or_default();
-        let _turn = self.turn(member).await;
+        let _turn = self.intake.turn(member).await;
         self.abandon_textless(member, Some(key)).await;
         let memberships = self.link.lock().memberships(&did);
-        let mut made = self.revocations_made(member).await?;
+        let mut made = self.intake.revocations_made(member).await?;
         let done = reached(&made, &memberships);
         made.retain(|it| {
             (it.fate == Fate::Pending || it.is_stranded()) && it.revokes() == Some(key)
         });
-        let mut edits = self.states(&made).edits;
+        let mut edits = self.intake.states(&made).edits;
         let groups = memberships.iter().map(|membership| membership.group);
         let prepared = BTreeSet::from_iter(groups.chain(found))
             .into_iter()
             .filter(|group| !done.contains(&(*group, key)))
-            .map(|group| self.revocation(&root, group, key, sig));
-        edits.extend(self.accept(prepared.collect::<Result<_, _>>()?).await?);
+            .map(|group| self.intake.revocation(&root, group, key, sig));
+        edits.extend(
+            self.intake
+                .accept(prepared.collect::<Result<_, _>>()?)
+                .await?,
+        );
         let note = move |db: &_| members::note_revocation(db, &did, key, Some(sig));
         self.db.write(note).await?;
         Ok(Outbox { edits })
@@ -91,7 +87,7 @@ impl Home {
         };
         let (mut groups, mut is_partial) = (Vec::new(), false);
         loop {
-            let found = self.find_groups(member, FindGroups(own.clone()));
+            let found = self.views.find_groups(member, FindGroups(own.clone()));
             let found = found.await.ok()?;
             groups.extend(found.groups.iter().map(|it| it.group));
             (own.cursor, is_partial) = (found.cursor, is_partial || found.stale);
@@ -99,21 +95,6 @@ impl Home {
                 return (!is_partial || groups.len() >= enough).then_some(groups);
             }
         }
-    }
-
-    /// What keeps the member's revoked devices out of a group that they now join or found.
-    pub(crate) async fn revocations_for(
-        &self,
-        member: &Member,
-        group: GroupId,
-    ) -> Result<Vec<Prepared>, Error> {
-        let Owed { edits, unproven } = self.owed(member, &[group]).await?;
-        unproven.map_or(Ok(edits), |key| {
-            Err(Error::Invalid(format!(
-                "a device that you revoked elsewhere could read this group; first run `hearth \
-                 device revoke {key}` here too, which takes your recovery phrase"
-            )))
-        })
     }
 
     /// Spreads revocations for ever, however this server comes to learn of one, or of a group.
@@ -129,9 +110,9 @@ impl Home {
 
     /// One round. `settled` has each member's situation when nothing was last owed or pending.
     async fn spread_all(&self, settled: &mut HashMap<Did, Situation>) -> Result<(), Error> {
-        self.review_residents().await?;
+        self.members.review_residents().await?;
         for did in self.db.read(members::with_revoked_devices).await? {
-            let Some(member) = self.members.read().get(did.as_str()).cloned() else {
+            let Some(member) = self.members.roster.read().get(did.as_str()).cloned() else {
                 continue;
             };
             let revoked = self.db.read(move |db| members::revoked(db, &did)).await?;
@@ -160,81 +141,18 @@ impl Home {
 
     /// The same, also in groups that were `found` at the host.
     async fn spread_to(&self, member: &Member, found: &[GroupId]) -> Result<bool, Error> {
-        let _turn = self.turn(member).await;
+        let _turn = self.intake.turn(member).await;
         self.abandon_textless(member, None).await;
         let memberships = self.link.lock().memberships(&member.did);
         let joined = memberships.iter().filter(|it| it.standing.is_some());
         let groups = BTreeSet::from_iter(joined.map(|it| it.group).chain(found.iter().copied()));
         let groups = Vec::from_iter(groups);
-        let made = self.revocations_made(member).await?;
-        let Owed { edits, .. } = self.owed(member, &groups).await?;
+        let made = self.intake.revocations_made(member).await?;
+        let Owed { edits, .. } = self.intake.owed(member, &groups).await?;
         let is_settled = edits.is_empty() && made.iter().all(|it| it.fate != Fate::Pending);
         if !edits.is_empty() {
-            self.accept(edits).await?;
+            self.intake.accept(edits).await?;
         }
         Ok(is_settled)
     }
-
-    async fn owed(&self, member: &Member, groups: &[GroupId]) -> Result<Owed, Error> {
-        let (did, mut owed) = (member.did, Owed::default());
-        let revoked = self.db.read(move |db| members::revoked(db, &did)).await?;
-        let this = member.device.key.public();
-        if revoked.is_empty() || revoked.iter().any(|(key, _)| *key == this) {
-            return Ok(owed);
-        }
-        let (root, made) = (
-            self.root(member, None),
-            self.revocations_made(member).await?,
-        );
-        let done = reached(&made, &self.link.lock().memberships(&did));
-        for (key, sig) in revoked {
-            let sig = sig.or_else(|| Some(Device::revocation(&root.as_ref().ok()?.key(), key)));
-            for &group in groups.iter().filter(|it| !done.contains(&(**it, key))) {
-                match sig {
-                    Some(sig) => {
-                        owed.edits
-                            .push(self.revocation(&member.device, group, key, sig)?)
-                    }
-                    None => owed.unproven = Some(key),
-                }
-            }
-        }
-        Ok(owed)
-    }
-
-    fn revocation(
-        &self,
-        signer: &Device,
-        group: GroupId,
-        key: PublicKey,
-        sig: Signature,
-    ) -> Result<Prepared, Error> {
-        let sig = Some(sig.into());
-        self.prepare(signer, Some(group), writing(Action::RevokeKey { key, sig }))
-    }
-
-    /// Those that hold or are on their way. A lost one is, since it returns with what it waits for.
-    async fn revocations_made(&self, member: &Member) -> Result<Vec<Stored>, Error> {
-        let did = member.did;
-        let mut all = self.db.read(move |db| edits::revocations(db, &did)).await?;
-        all.retain(|it| (it.is_stranded() || !it.is_refused()) && !it.is_disowned());
-        Ok(all)
-    }
-}
-
-/// The groups and keys for which nothing more is to be sent.
-///
-/// A revocation that was rejected for want of membership holds in its group, but is in no log. It
-/// may only have overtaken the join, so it is sent once more when the member has a place there.
-fn reached(made: &[Stored], memberships: &[Membership]) -> HashSet<(GroupId, PublicKey)> {
-    let placed = memberships.iter().filter(|it| it.standing.is_some());
-    let placed = HashSet::<_>::from_iter(placed.map(|it| it.group));
-    let mut tried = HashSet::new();
-    let counts = |stored: &Stored| {
-        let named = (stored.group, stored.revokes()?);
-        let was_early = placed.contains(&stored.group)
-            && matches!(stored.fate, Fate::Decided(Verdict::Rejected(why)) if why.reason == Reason::NotMember);
-        (!(was_early && tried.insert(named))).then_some(named)
-    };
-    made.iter().filter_map(counts).collect()
 }

@@ -4,21 +4,19 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use hearth_core::wire::call::{GetGroup, GetLog, GetOwnPosts, PostList};
+use hearth_core::wire::call::{GetGroup, GetLog, GetOwnPosts};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Blob, Did, EditId, Effect, Entry, GroupId, Invalid, PublicKey, Run, Seq, cbor};
 
-use crate::home::Home;
+use super::Owning;
 use crate::members::Member;
+use crate::views::LOG_PATIENCE;
 
 /// The entries in one question, and the questions that are out at once.
 const STRETCH: Seq = 8192;
 const STRETCHES: usize = 4;
-/// How long the host may take to begin one: megabytes, behind as many others.
-const LOG_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What a log shows of one member.
 #[derive(Default)]
@@ -33,7 +31,7 @@ pub(super) struct Traces {
     pub(super) reached: Seq,
 }
 
-impl Home {
+impl Owning {
     /// Adds a member's posts after the entry that `traces` have reached, whether or not they may
     /// read the group. What it found until it failed or was dropped is sound.
     pub(super) async fn search_posts(
@@ -48,6 +46,7 @@ impl Home {
         }
         loop {
             let list = self
+                .views
                 .own_posts(member, GetOwnPosts::after(group, traces.reached))
                 .await?;
             for post in list.posts {
@@ -61,28 +60,6 @@ impl Home {
         }
     }
 
-    /// The host's signed list of a member's posts in one stretch of a log.
-    /// `NotFound` means that the group does not know the member or this device.
-    pub(crate) async fn own_posts(
-        &self,
-        member: &Member,
-        request: GetOwnPosts,
-    ) -> Result<PostList, Problem> {
-        let GetOwnPosts { group, cursor, .. } = request;
-        let found = self
-            .call_within(LOG_PATIENCE, &member.device, request)
-            .await?;
-        let list = self.link.lock().client().believe(&found.signed)?;
-        let goes_on = list.after <= cursor && (list.last > cursor || !list.more);
-        if (list.group, list.author) != (group, member.did) || !goes_on {
-            return Err(Invalid::Mismatch("the range of a list of posts").into());
-        }
-        match found.stale {
-            true => Err(ProblemCode::Unavailable.because("the log may go on")),
-            false => Ok(list),
-        }
-    }
-
     /// Adds what a group's log shows of a member after the entry that `traces` have reached. Devices
     /// are found only with `evidence`. It fails unless it reaches a confirmed head, but what it
     /// found until then, or until it is dropped, is sound.
@@ -93,7 +70,7 @@ impl Home {
         evidence: bool,
         traces: &mut Traces,
     ) -> Result<(), Problem> {
-        let head = self.call(&member.device, GetGroup { group }).await?;
+        let head = self.link.call(&member.device, GetGroup { group }).await?;
         let stretches = (traces.reached..head.seq)
             .step_by(STRETCH as usize)
             .map(|after| {
@@ -131,6 +108,7 @@ impl Home {
                 evidence,
             };
             let log = self
+                .link
                 .call_within(LOG_PATIENCE, &member.device, request)
                 .await?;
             let frame = log

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause};
 use hearth_core::wire::ProblemCode;
@@ -12,21 +11,16 @@ use hearth_core::wire::call::{GetOwnPosts, PostList};
 use hearth_core::{Did, EditId, GroupId, PostUri, Seq, limits};
 use tokio::time::{Instant, timeout_at};
 
+use super::Owning;
 use crate::Error;
-use crate::connection::{Link, Note};
-use crate::home::Home;
-use crate::members::Member;
+use crate::link::{Link, Note};
 use crate::store::{offers, sweeps};
 use crate::views::CONFIRM_PATIENCE;
 
 /// How often the records are swept of a group that has no view to tell of retractions.
 const UNSEEN_PERIOD: Duration = Duration::from_secs(600);
-/// The groups that `flush` asks about at once.
-const GROUPS_AT_ONCE: usize = 16;
-/// A `flush` that comes this soon after an unfinished one goes on with its list. If each began anew, none might ever finish.
-const RESUMED_WITHIN: Duration = Duration::from_secs(60);
 
-impl Home {
+impl Owning {
     /// Runs the sweeps that are due, for ever.
     pub(crate) async fn keep_sweeping(self: Arc<Self>) {
         let (mut pause, mut review) = (SWEEP_PAUSE, Instant::now() + UNSEEN_PERIOD);
@@ -36,7 +30,7 @@ impl Home {
                 link.sweeps.running = link.trouble().is_none() && !link.sweeps.due.is_empty();
                 (link.sweeps.running).then(|| std::mem::take(&mut link.sweeps.due))
             };
-            let due = self.until(review, take).await.unwrap_or_default();
+            let due = self.link.until(review, take).await.unwrap_or_default();
             let sweeps = stream::iter(due).map(async |(group, did)| {
                 let failure = self.sweep(group, did).await.err()?;
                 tracing::debug!("the records in {group} are swept later: {failure}");
@@ -59,7 +53,7 @@ impl Home {
                     }
                 }
             }
-            self.changed.notify_waiters();
+            self.link.changed.notify_waiters();
             tokio::time::sleep(pause).await;
         }
     }
@@ -78,7 +72,9 @@ impl Home {
             let idle = link.sweeps.due.is_empty() && !link.sweeps.running;
             (idle || link.trouble().is_some()).then_some(())
         };
-        self.until(Instant::now() + CONFIRM_PATIENCE, idle).await;
+        self.link
+            .until(Instant::now() + CONFIRM_PATIENCE, idle)
+            .await;
     }
 
     /// Sweeps a member's groups that have no view to tell of retractions, as far as can be done in a
@@ -111,101 +107,24 @@ impl Home {
         };
         let deadline = Instant::now() + CONFIRM_PATIENCE;
         timeout_at(deadline, sweeps).await.ok();
-        self.until(deadline, told).await;
-    }
-
-    /// Owes a member's posts again wherever one may have been unhidden unseen: in entries that a view
-    /// has skipped, or in a group that they are not in. Returns the groups that are not done by `deadline`.
-    pub(crate) async fn list_unseen_debts(
-        &self,
-        member: &Member,
-        deadline: Instant,
-    ) -> Result<Vec<GroupId>, Error> {
-        let owner = member.did;
-        let list = async |group| {
-            let held = self
-                .db
-                .read(move |db| sweeps::oldest_post(db, group, &owner));
-            let oldest = held.await.ok()?;
-            if !(self.link.lock().seat(group, &owner)).is_some_and(|it| it.seems_inside()) {
-                // No view would tell of a loss either.
-                timeout_at(deadline, self.reach_host(member, group))
-                    .await
-                    .ok()?;
-                let last = self
-                    .link
-                    .lock()
-                    .sweeps
-                    .flushing
-                    .get(&(group, owner))
-                    .copied();
-                if oldest.is_some() && last.is_none_or(|it| it.elapsed() > RESUMED_WITHIN) {
-                    self.owe_offers(move |db| offers::add_all(db, group, &owner))
-                        .await
-                        .ok()?;
-                    // That starts the uploads of recovered records.
-                    self.settled.notify_waiters();
-                }
-                (self.link.lock().sweeps.flushing).insert((group, owner), deadline.into());
-                return Some(());
-            }
-            let Some(oldest) = oldest else {
-                return Some(());
-            };
-            self.link.lock().doubt_records(group, owner, oldest);
-            self.changed.notify_waiters();
-            let has_heard = |link: &mut Link| {
-                let is_told = !link.client().has_untold(group);
-                let is_idle = !(link.sweeps.running || link.sweeps.due.contains(&(group, owner)));
-                (is_told && (is_idle || link.is_swept(group, &owner, oldest))).then_some(())
-            };
-            self.until(deadline, has_heard).await
-        };
-        let groups = self.link.lock().memberships(&owner);
-        let groups = Vec::from_iter(groups.iter().map(|it| it.group));
-        let mut undone = Vec::new();
-        for some in groups.chunks(GROUPS_AT_ONCE) {
-            let done = join_all(Vec::from_iter(some.iter().copied().map(&list))).await;
-            undone.extend(
-                some.iter()
-                    .zip(done)
-                    .filter(|it| it.1.is_none())
-                    .map(|it| *it.0),
-            );
-        }
-        self.save(false).await?;
-        Ok(undone)
-    }
-
-    /// A member's `flush` has seen all paid, so the next begins anew.
-    pub(crate) fn end_flush(&self, owner: Did) {
-        let flushing = &mut self.link.lock().sweeps.flushing;
-        flushing.retain(|(_, did), _| *did != owner);
-    }
-
-    /// Waits until the host answers for a group, if only with a refusal.
-    async fn reach_host(&self, member: &Member, group: GroupId) {
-        let ask = || self.own_posts(member, GetOwnPosts::after(group, Seq::MAX));
-        while (ask().await).is_err_and(|it| it.error == ProblemCode::Unavailable) {
-            tokio::time::sleep(SWEEP_PAUSE).await;
-        }
+        self.link.until(deadline, told).await;
     }
 
     /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the
     /// group does not know the member.
-    async fn hear_list(
+    pub(super) async fn hear_list(
         &self,
         group: GroupId,
         owner: Did,
         from: Seq,
         rejected: Vec<EditId>,
     ) -> Result<Option<PostList>, Error> {
-        let member = self.member(Some(owner.as_str())).await?;
+        let member = self.members.member(Some(owner.as_str())).await?;
         let request = GetOwnPosts {
             rejected,
             ..GetOwnPosts::after(group, from)
         };
-        let list = match self.own_posts(&member, request).await {
+        let list = match self.views.own_posts(&member, request).await {
             Ok(list) => list,
             Err(problem) if problem.error == ProblemCode::NotFound => return Ok(None),
             Err(problem) => return Err(Error::Unavailable(problem.message)),
@@ -225,7 +144,7 @@ impl Home {
 
     async fn sweep(&self, group: GroupId, owner: Did) -> Result<(), Error> {
         // A verdict that is not yet on disk may be that of the oldest post.
-        self.save(false).await?;
+        self.driver.save(false).await?;
         let held = self.db.read(move |db| {
             let rejected = sweeps::unlisted_posts(db, group, &owner)?;
             Ok((sweeps::oldest_post(db, group, &owner)?, rejected))
@@ -235,7 +154,7 @@ impl Home {
         for some in rejected.chunks(limits::CALL_ITEMS) {
             self.hear_list(group, owner, Seq::MAX, some.to_vec())
                 .await?;
-            self.save(false).await?;
+            self.driver.save(false).await?;
         }
         let Some(oldest) = oldest else {
             let mut link = self.link.lock();
@@ -267,10 +186,10 @@ impl Home {
         // What the view skipped may have unhidden or revised a post, so that the caches lack it.
         let owe = move |db: &_| offers::add_all(db, group, &owner);
         if let Some(swept) = sweep.swept()
-            && (!has_skipped || self.owe_offers(owe).await.is_ok())
+            && (!has_skipped || self.writes.owe_offers(owe).await.is_ok())
         {
             (self.link.lock()).note_sweep(group, owner, swept);
         }
-        self.save(false).await
+        self.driver.save(false).await
     }
 }

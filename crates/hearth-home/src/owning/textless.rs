@@ -8,13 +8,13 @@ use hearth_core::{Action, Did, EditId, GroupId, PublicKey};
 use rusqlite::Connection;
 use tokio::time::{sleep, timeout};
 
+use super::Owning;
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::accepting::writing;
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::{members, returning, textless};
-use crate::writes::writing;
 
 /// The longest and the shortest time between two looks at the edits that are held back.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -30,11 +30,11 @@ impl Link {
     }
 }
 
-impl Home {
+impl Owning {
     /// Sends the edits that were held back once they may go, for ever.
     pub(crate) async fn keep_releasing_textless(self: Arc<Self>) {
         loop {
-            let settled = self.settled.notified();
+            let settled = self.link.settled.notified();
             if let Err(error) = self.release_textless().await {
                 tracing::error!("{error}");
             }
@@ -52,11 +52,11 @@ impl Home {
             link.textless.clone()
         };
         for did in BTreeSet::from_iter(held.iter().map(|it| it.0)) {
-            let Ok(member) = self.member(Some(did.as_str())).await else {
+            let Ok(member) = self.members.member(Some(did.as_str())).await else {
                 continue;
             };
             // In that turn no further retraction comes in.
-            let _turn = self.turn(&member).await;
+            let _turn = self.intake.turn(&member).await;
             self.abandon_textless(&member, None).await;
             let ids = Vec::from_iter(held.iter().filter(|it| it.0 == did).map(|it| it.1));
             let free = self.db.read(move |db| {
@@ -76,8 +76,8 @@ impl Home {
             for (id, edit) in free {
                 link.textless.remove(&(did, id));
                 if let Some((record, stored)) = edit {
-                    link.send(&stored, record, true)?;
-                    self.changed.notify_waiters();
+                    link.send_edit(&stored, record, true)?;
+                    self.link.changed.notify_waiters();
                 }
             }
         }
@@ -95,7 +95,12 @@ impl Home {
                 .await?
             {
                 let action = writing(Action::Abandon { edit });
-                self.accept(vec![self.prepare(&member.device, Some(group), action)?])
+                self.intake
+                    .accept(vec![self.intake.prepare(
+                        &member.device,
+                        Some(group),
+                        action,
+                    )?])
                     .await?;
             }
             Ok::<_, Error>(())

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetMembers, GetParts, Part};
-use hearth_core::{Cid, Device, GroupId, PostUri, Record, Standing};
+use hearth_core::wire::call::{Body, BodyRef, GetBodies, GetParts, Part};
+use hearth_core::{Cid, GroupId, PostUri, Record};
 use tokio::time::{Instant, sleep};
 
+use super::Owning;
 use crate::Error;
 use crate::api::FetchRecords;
-use crate::connection::Note;
-use crate::home::Home;
+use crate::link::Note;
 use crate::store::retractions::{self, Signer};
 use crate::store::{edits, members, records};
 
@@ -25,7 +25,7 @@ const PERIOD: Duration = Duration::from_secs(2);
 /// The rest between two rounds of the same questions.
 const REST: Backoff = Backoff::new(2_000, 600_000);
 
-impl Home {
+impl Owning {
     /// Makes rounds while the host is in reach, for ever.
     pub(crate) async fn keep_undoing(self: Arc<Self>) {
         let (mut last, mut rounds, mut due) = (None, 0, Instant::now());
@@ -71,7 +71,7 @@ impl Home {
     async fn recover_the_rest(&self) -> Result<(), Error> {
         let rest = self.db.read(records::wrongly_erased).await?;
         for (group, owner) in BTreeSet::from_iter(rest.iter().map(|it| (it.0, it.1.owner))) {
-            let (member, mut next) = (self.member(Some(owner.as_str())).await?, Some(0));
+            let (member, mut next) = (self.members.member(Some(owner.as_str())).await?, Some(0));
             while let Some(after) = next {
                 next = self
                     .fetch_records(&member, FetchRecords { group, after })
@@ -85,37 +85,16 @@ impl Home {
     async fn check_signer(&self, signer @ (group, owner, key): Signer) {
         let reader = self.link.lock().client().reader(group).cloned();
         if let Some(reader) = reader
-            && self.group_says_revoked(&reader, signer).await
+            && self.members.group_says_revoked(&reader, signer).await
         {
             self.link.lock().note(Note::PeerRevoked(owner, key));
-            self.unsaved.notify_one();
+            self.link.unsaved.notify_one();
         }
-    }
-
-    /// Whether someone is in a group, but not by that key.
-    pub(crate) async fn group_says_revoked(&self, asker: &Device, signer: Signer) -> bool {
-        let (group, did, key) = signer;
-        let standing = async |key| {
-            let question = GetMembers {
-                group,
-                did: Some(did),
-                key,
-                from: 0,
-                limit: Some(1),
-            };
-            let reply = self.call(asker, question).await.ok().filter(|it| !it.stale);
-            reply.map(|it| (it.seq, it.members.into_iter().next()))
-        };
-        let Some((seq, None)) = standing(Some(key)).await else {
-            return false;
-        };
-        let member = standing(None).await.and_then(|(_, member)| member);
-        member.is_some_and(|it| it.standing == Standing::Active && it.since <= seq)
     }
 
     /// Stores the version of a post that the group shows, if that can be had with all its files.
     async fn fetch_back(&self, group: GroupId, uri: PostUri) -> Result<(), Error> {
-        let member = self.member(Some(uri.owner.as_str())).await?;
+        let member = self.members.member(Some(uri.owner.as_str())).await?;
         let this = member.device.key.public();
         let newest = self.db.read(move |db| {
             let is_trusted = !members::is_revoked(db, &uri.owner, this)?;
@@ -129,6 +108,7 @@ impl Home {
         let post = BodyRef { uri, cid };
         let refs = vec![post];
         let reply = self
+            .link
             .call(
                 &member.device,
                 GetBodies {
@@ -157,7 +137,7 @@ impl Home {
             pieces.extend(new.into_iter().filter_map(|it| it.bytes));
             Ok(())
         };
-        self.fetch_parts(&member, all, came).await?;
+        self.views.fetch_parts(&member, all, came).await?;
         let stored = self.db.write(move |db| {
             let body = |bytes| Body {
                 uri,
@@ -168,7 +148,7 @@ impl Home {
         });
         stored.await?;
         self.link.lock().doubt_records(group, uri.owner, 0);
-        self.changed.notify_waiters();
+        self.link.changed.notify_waiters();
         Ok(())
     }
 }

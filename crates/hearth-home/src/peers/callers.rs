@@ -11,9 +11,9 @@ use hearth_core::{Did, PublicKey};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::Peers;
 use crate::Error;
 use crate::api::{AwaitDevices, AwaitedDevices};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::peers;
 use crate::views::CONFIRM_PATIENCE;
@@ -21,7 +21,7 @@ use crate::views::CONFIRM_PATIENCE;
 /// When each caller began its last sync that ended well.
 pub(super) type Calls = watch::Sender<HashMap<(Did, PublicKey), Instant>>;
 
-impl Home {
+impl Peers {
     pub(super) async fn note_caller(&self, peer: Peer) -> Result<(), Error> {
         let known = self.db.read(move |db| peers::callers(db, &peer.did));
         match known.await?.contains(&peer.key) {
@@ -35,7 +35,7 @@ impl Home {
     }
 
     pub(super) fn note_call(&self, peer: Peer, began: Instant) {
-        self.peers.calls.send_modify(|calls| {
+        self.calls.send_modify(|calls| {
             let last = calls.entry((peer.did, peer.key)).or_insert(began);
             *last = began.max(*last);
         });
@@ -46,7 +46,7 @@ impl Home {
         member: &Member,
         AwaitDevices { wait_ms }: AwaitDevices,
     ) -> Result<AwaitedDevices, Error> {
-        let (did, began, mut calls) = (member.did, Instant::now(), self.peers.calls.subscribe());
+        let (did, began, mut calls) = (member.did, Instant::now(), self.calls.subscribe());
         let mut unsynced = self.db.read(move |db| peers::callers(db, &did)).await?;
         member.news.send_if_modified(|()| !unsynced.is_empty());
         let all_have_called = calls.wait_for(|calls| {

@@ -8,10 +8,10 @@ use hearth_client::now_ms;
 use hearth_client::peer::Card;
 use hearth_core::{Did, GroupId, PublicKey};
 
+use super::Peers;
 use super::published::cards;
 use crate::Error;
 use crate::api::{PeerAddress, PeerInfo, PeerKind, PeerList};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::peers;
 
@@ -33,7 +33,7 @@ pub(super) struct Contact {
     pub(super) guarded: bool,
 }
 
-impl Home {
+impl Peers {
     /// The peers that the members here added or paired with.
     pub(super) async fn chosen_contacts(&self) -> Result<Vec<Contact>, Error> {
         let contact = |(member, card, did, guarded)| {
@@ -74,7 +74,7 @@ impl Home {
             .view_for(group, &member)
             .map(cards)
             .unwrap_or_default();
-        let members = self.members.read();
+        let members = self.members.roster.read();
         let is_here = |owner: &Did, card: &Card| {
             members
                 .get(owner.as_str())
@@ -109,7 +109,7 @@ impl Home {
 
     pub(crate) fn peer_address(&self, member: &Member) -> Result<PeerAddress, Error> {
         Ok(PeerAddress {
-            address: self.peers.card(member)?.to_string(),
+            address: self.reach.card(&member.device)?.to_string(),
         })
     }
 
@@ -121,7 +121,7 @@ impl Home {
     ) -> Result<PeerInfo, Error> {
         let (did, card): (_, Card) = (member.did, address.parse()?);
         let key = card.key;
-        if self.members.read().with_key(key).is_some() {
+        if self.members.roster.read().with_key(key).is_some() {
             return Err(Error::Invalid(
                 "that is this server's own address; give it to a fellow member".into(),
             ));
@@ -143,12 +143,12 @@ impl Home {
             kind: PeerKind::Added,
             guarded,
         };
-        self.peers.schedule.lock().reserve(&new, true);
+        self.schedule.lock().reserve(&new, true);
         let added = self
             .db
             .write(move |db| peers::put(db, &did, &card, guarded))
             .await;
-        added.inspect_err(|_| self.peers.schedule.lock().reserve(&new, false))?;
+        added.inspect_err(|_| self.schedule.lock().reserve(&new, false))?;
         let last = Some(self.meet(&new).await);
         let mut chosen = self.chosen_contacts().await?.into_iter();
         let contact = chosen
@@ -156,7 +156,7 @@ impl Home {
             .unwrap_or(new);
         Ok(PeerInfo {
             last,
-            ..self.peers.schedule.lock().describe(&contact)
+            ..self.schedule.lock().describe(&contact)
         })
     }
 
@@ -182,7 +182,7 @@ impl Home {
         let contacts = self.contacts_of(member.did, true).await?;
         let (did, carrying) = (member.did, self.link.lock().cargo.open());
         let unfinished = self.db.read(move |db| peers::unfinished(db, &did)).await?;
-        let schedule = self.peers.schedule.lock();
+        let schedule = self.schedule.lock();
         let peers = contacts.iter().map(|it| schedule.describe(it)).collect();
         Ok(PeerList {
             peers,
@@ -196,7 +196,7 @@ impl Home {
         let meetings = join_all(contacts.iter().map(|contact| self.meet(contact))).await;
         let (did, carrying) = (member.did, self.link.lock().cargo.open());
         let unfinished = self.db.read(move |db| peers::unfinished(db, &did)).await?;
-        let schedule = self.peers.schedule.lock();
+        let schedule = self.schedule.lock();
         let met = contacts.iter().zip(meetings);
         let peers = met.map(|(it, last)| PeerInfo {
             last: Some(last),

@@ -11,12 +11,13 @@ use hearth_core::Invalid;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
 
+use super::Peers;
 use super::contacts::Contact;
 use super::nudging::nudge;
 use super::site::Resident;
 use crate::api::Meeting;
-use crate::home::{Home, now_us};
-use crate::store::{peers, unmet};
+use crate::clock::now_us;
+use crate::store::{peers, restored, unmet};
 
 /// How long a connection may take until both sides know who the other is.
 const GREETING_PATIENCE: Duration = Duration::from_secs(10);
@@ -47,13 +48,13 @@ pub(super) fn minutes(began: Instant, tally: Tally, outcome: Result<(), Failure>
     }
 }
 
-impl Home {
+impl Peers {
     /// Dials a peer and syncs with it.
     pub(super) async fn meet(self: &Arc<Self>, contact: &Contact) -> Meeting {
         let (began, mut tally) = (Instant::now(), Tally::default());
         let outcome = self.call_on(contact, &mut tally).await;
         let meeting = minutes(began, tally, outcome);
-        self.peers.schedule.lock().met(contact, meeting.clone());
+        self.schedule.lock().met(contact, meeting.clone());
         meeting
     }
 
@@ -63,6 +64,7 @@ impl Home {
         tally: &mut Tally,
     ) -> Result<(), Failure> {
         let member = self
+            .members
             .member(Some(contact.member.as_str()))
             .await
             .map_err(io::Error::from)?;
@@ -76,7 +78,7 @@ impl Home {
             return Err(Invalid::Mismatch("the member who answers").into());
         }
         let outcome = Resident {
-            home: self.clone(),
+            peers: self.clone(),
             member,
         }
         .sync(&mut session, peer)
@@ -84,7 +86,7 @@ impl Home {
         *tally = session.tally;
         if outcome? {
             let waiting = tokio::spawn(self.clone().await_nudge(session, contact.clone()));
-            (self.peers.schedule.lock()).wait(contact, waiting.abort_handle());
+            (self.schedule.lock()).wait(contact, waiting.abort_handle());
         }
         Ok(())
     }
@@ -97,11 +99,11 @@ impl Home {
     ) -> io::Result<Session<TlsLine>> {
         let Endpoint { host, port, .. } = endpoint;
         let mut addresses = match guarded {
-            true => self.peers.fence().addresses_at(host, *port).await?,
+            true => self.reach.fence.addresses_at(host, *port).await?,
             false => hearth_client::addresses_at(host, *port).await?,
         };
         addresses.truncate(ADDRESSES);
-        Ok(Session::new(self.peers.tls.dial(addresses).await?, true))
+        Ok(Session::new(self.tls.dial(addresses).await?, true))
     }
 
     /// Answers peers, for ever.
@@ -123,9 +125,9 @@ impl Home {
                 .sum();
             let mark = callers.entry(network_of(from.ip())).or_default();
             if all < CALLERS && Arc::strong_count(mark) <= CALLERS_AT_ONE_ADDRESS {
-                let (home, mark) = (self.clone(), mark.clone());
+                let (peers, mark) = (self.clone(), mark.clone());
                 tokio::spawn(async move {
-                    if let Err(failure) = home.answer(stream).await {
+                    if let Err(failure) = peers.answer(stream).await {
                         tracing::debug!("a peer at {from}: {:?}", failure.to_string());
                     }
                     drop(mark);
@@ -136,11 +138,11 @@ impl Home {
 
     async fn answer(self: Arc<Self>, stream: TcpStream) -> Result<(), Failure> {
         let (mut session, greeted) = promptly(async {
-            let mut session = Session::new(self.peers.tls.accept(stream).await?, false);
+            let mut session = Session::new(self.tls.accept(stream).await?, false);
             let greeted = match session.knocked().await? {
                 Knock::Pair { proof, .. } => self.answer_pairing(&mut session, proof).await?,
                 Knock::Sync { key, .. } => {
-                    let member = self.members.read().with_key(key);
+                    let member = self.members.roster.read().with_key(key);
                     let Some(member) = member else {
                         session
                             .refuse("no member here has that key; ask for a new address")
@@ -158,7 +160,10 @@ impl Home {
             return Ok(());
         };
         let news = member.news.subscribe();
-        let resident = Resident { home: self, member };
+        let resident = Resident {
+            peers: self,
+            member,
+        };
         if resident.sync(&mut session, peer).await? {
             tokio::spawn(nudge(session, news));
         }
@@ -173,7 +178,13 @@ impl Resident {
         session: &mut Session<TlsLine>,
         peer: Peer,
     ) -> Result<bool, Failure> {
-        let (db, did) = (&self.home.db, self.member.did);
+        let (db, did) = (&self.peers.db, self.member.did);
+        let doubts = db.read(move |db| restored::doubts_devices(db, &did)).await;
+        if doubts.map_err(io::Error::from)? {
+            let why = "that server was restored from a backup, and meets no peer until it has heard its host";
+            session.refuse(why).await?;
+            return Err(io::Error::other(why).into());
+        }
         let chosen = db
             .read(move |db| peers::chosen(db, &did, peer.key))
             .await
@@ -198,9 +209,12 @@ impl Resident {
             if was_unmet {
                 let proved = db.write(move |db| unmet::reopen_proved(db, &did)).await;
                 for group in proved.map_err(io::Error::from)? {
-                    self.home.link.lock().resume_return(group, did);
+                    self.peers.link.lock().resume_return(group, did);
                 }
-                let met = self.home.owe_offers(move |db| unmet::meet(db, peer));
+                let met = self
+                    .peers
+                    .writes
+                    .owe_offers(move |db| unmet::meet(db, peer));
                 met.await.map_err(io::Error::from)?;
             }
         }

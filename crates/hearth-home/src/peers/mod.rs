@@ -20,19 +20,25 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hearth_client::peer::{Card, Endpoint, Index, Quota, Tls};
+use hearth_client::peer::{Endpoint, Index, Quota, Tls};
 use hearth_core::Did;
 use ip_network::IpNetwork;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
 use self::pairing::Offer;
-pub(crate) use self::published::card_channel;
 use self::schedule::Schedule;
-pub(crate) use self::site::whole_item;
-use crate::Error;
+use crate::accepting::Intake;
+use crate::connection::SharedLink;
+use crate::driver::Driver;
 use crate::fence::Fence;
-use crate::members::Member;
+use crate::keys::KeyFiles;
+use crate::members::Members;
+use crate::owning::Owning;
+use crate::reach::Reach;
+use crate::store::Database;
+use crate::views::Views;
+use crate::writes::Writes;
 
 /// What `hearth home` takes for peers.
 #[derive(Debug, clap::Args)]
@@ -58,65 +64,44 @@ impl PeerArgs {
     pub(crate) fn fence(&self) -> Fence {
         Fence(self.peer_networks.clone())
     }
-}
-
-/// What the server knows of peers, beyond its database.
-pub(crate) struct Peers {
-    args: PeerArgs,
-    tls: Tls,
-    /// The pairing codes that are good.
-    offers: Mutex<Vec<Offer>>,
-    schedule: Mutex<Schedule>,
-    calls: callers::Calls,
-    /// All the edits of each member who has synced with another server of their own.
-    indexes: Arc<Mutex<HashMap<Did, Arc<Index>>>>,
-}
-
-impl Peers {
-    /// Starts listening, if that was asked for.
-    pub(crate) async fn open(mut args: PeerArgs) -> anyhow::Result<(Self, Option<TcpListener>)> {
-        let mut door = None;
-        if let Some(address) = args.peer_listen {
-            ensure!(
-                args.peer_address.is_some() || !address.ip().is_unspecified(),
-                "peers cannot dial {address}; say what they can with --peer-address"
-            );
-            let cannot = || format!("cannot listen on {address}; choose another --peer-listen");
-            let bound = door
-                .insert(TcpListener::bind(address).await.with_context(cannot)?)
-                .local_addr()?;
-            args.peer_address.get_or_insert(bound.into());
-        }
-        let (offers, schedule, calls, indexes) = Default::default();
-        Ok((
-            Self {
-                args,
-                tls: Tls::new()?,
-                offers,
-                schedule,
-                calls,
-                indexes,
-            },
-            door,
-        ))
-    }
-
-    pub(crate) fn fence(&self) -> Fence {
-        self.args.fence()
-    }
 
     pub(crate) fn quota(&self) -> Quota {
-        Quota::each(usize::from(self.args.peer_quota) << 20)
+        Quota::each(usize::from(self.peer_quota) << 20)
     }
 
-    /// What others need to reach a member here.
-    pub(crate) fn card(&self, member: &Member) -> Result<Card, Error> {
-        let endpoint = self.args.peer_address.clone().ok_or_else(|| {
-            Error::Invalid("this personal server does not listen for peers; start it with --peer-listen IP:PORT".into())
-        })?;
-        Ok(Card {
-            key: member.device.key.public(),
-            endpoint,
-        })
+    /// Starts listening, if that was asked for, and says what peers must dial.
+    pub(crate) async fn listen(&self) -> anyhow::Result<Option<(TcpListener, Endpoint)>> {
+        let Some(address) = self.peer_listen else {
+            return Ok(None);
+        };
+        ensure!(
+            self.peer_address.is_some() || !address.ip().is_unspecified(),
+            "peers cannot dial {address}; say what they can with --peer-address"
+        );
+        let cannot = || format!("cannot listen on {address}; choose another --peer-listen");
+        let listener = TcpListener::bind(address).await.with_context(cannot)?;
+        let bound = listener.local_addr()?.into();
+        Ok(Some((listener, self.peer_address.clone().unwrap_or(bound))))
     }
+}
+
+/// Meets other personal servers.
+pub(crate) struct Peers {
+    pub(crate) db: Database,
+    pub(crate) keys: KeyFiles,
+    pub(crate) reach: Arc<Reach>,
+    pub(crate) link: Arc<SharedLink>,
+    pub(crate) members: Arc<Members>,
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) intake: Arc<Intake>,
+    pub(crate) views: Arc<Views>,
+    pub(crate) writes: Arc<Writes>,
+    pub(crate) owning: Arc<Owning>,
+    pub(crate) tls: Tls,
+    /// The pairing codes that are good.
+    pub(crate) offers: Mutex<Vec<Offer>>,
+    pub(crate) schedule: Mutex<Schedule>,
+    pub(crate) calls: callers::Calls,
+    /// All the edits of each member who has synced with another server of their own.
+    pub(crate) indexes: Arc<Mutex<HashMap<Did, Arc<Index>>>>,
 }

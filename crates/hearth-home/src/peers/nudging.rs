@@ -10,8 +10,8 @@ use hearth_client::peer::{Failure, Session, TlsLine};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use super::Peers;
 use super::contacts::Contact;
-use crate::home::Home;
 
 /// How long a question is kept. That is also how long a line outlasts its dialler's interest.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,10 +36,10 @@ pub(super) async fn nudge(
     }
 }
 
-impl Home {
+impl Peers {
     /// The dialler's side. A line that breaks is taken for news, since only a meeting makes another.
     pub(super) async fn await_nudge(self: Arc<Self>, mut session: Session<TlsLine>, from: Contact) {
         while session.send(&()).await.is_ok() && matches!(session.receive().await, Ok(false)) {}
-        self.peers.schedule.lock().stir(&from);
+        self.schedule.lock().stir(&from);
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::site::Resident;
 use crate::Error;
 use crate::api::KnownDevice;
-use crate::connection::Note;
+use crate::link::Note;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::{forgotten, groups, members, rooms, settings};
 use crate::views::CONFIRM_PATIENCE;
@@ -63,15 +63,19 @@ impl Resident {
     ) -> Result<bool, Failure> {
         let began = Instant::now();
         if is_caller {
-            self.home.note_caller(peer).await.map_err(io::Error::from)?;
+            self.peers
+                .note_caller(peer)
+                .await
+                .map_err(io::Error::from)?;
         }
         let known = self
-            .home
+            .peers
+            .owning
             .devices(&self.member)
             .await
             .map_err(io::Error::from)?
             .devices;
-        let revoked = self.home.is_revoked(&self.member, peer.key).await;
+        let revoked = self.peers.members.is_revoked(&self.member, peer.key).await;
         let revoked = revoked.map_err(io::Error::from)?;
         match (revoked, session.swap(&revoked).await?) {
             (false, false) => {}
@@ -112,16 +116,16 @@ impl Resident {
         if differs {
             self.sync_recovered(session).await?;
         }
-        let forgetting = self.home.forget_likewise(&self.member, dropped);
+        let forgetting = self.peers.views.forget_likewise(&self.member, dropped);
         forgetting.await.map_err(io::Error::from)?;
-        let spread = self.home.spread_revocations(&self.member).await;
+        let spread = self.peers.owning.spread_revocations(&self.member).await;
         spread.map_err(io::Error::from)?;
-        self.home.note_call(peer, began);
+        self.peers.note_call(peer, began);
         Ok(lingers)
     }
 
     async fn account(&self, known: &[KnownDevice], beckons: bool) -> Result<Account, Error> {
-        let memberships = self.home.link.lock().memberships(&self.member.did);
+        let memberships = self.peers.link.lock().memberships(&self.member.did);
         let joined = memberships
             .iter()
             .filter_map(|it| Some((it.group, it.standing?, it.since)));
@@ -131,16 +135,16 @@ impl Resident {
         let did = self.member.did;
         Ok(Account {
             dropped: (self
-                .home
+                .peers
                 .db
                 .read(move |db| forgotten::dropped_edits(db, &did)))
             .await?,
             names: names.collect(),
-            waits: self.home.peers.args.peer_listen.is_none(),
+            waits: self.peers.reach.endpoint.is_none(),
             nudges: true,
             beckons,
             recovered: Some(self.recovered_digest().await?),
-            epoch: self.home.db.read(settings::host).await?.epoch,
+            epoch: self.peers.db.read(settings::host).await?.epoch,
             devices: known
                 .iter()
                 .filter(|it| !it.revoked)
@@ -152,7 +156,7 @@ impl Resident {
 
     async fn last_names(&self) -> Result<HashMap<GroupId, String>, Error> {
         let did = self.member.did;
-        (self.home.db.read(move |db| groups::last_names(db, &did))).await
+        (self.peers.db.read(move |db| groups::last_names(db, &did))).await
     }
 
     /// Takes in the other's account, and returns the groups whose views are wanted from it.
@@ -160,7 +164,7 @@ impl Resident {
     /// A view, and where a member stands, decide what everyone on this server is shown. So they are
     /// believed only where the member lives alone; elsewhere the host is asked.
     async fn merge(&self, theirs: Account, known: &[KnownDevice]) -> Result<Vec<GroupId>, Error> {
-        let (home, did) = (&self.home, self.member.did);
+        let (peers, did) = (&self.peers, self.member.did);
         let is_news = |(key, name): &(PublicKey, String)| {
             let ours = known.iter().find(|it| it.key == *key);
             name.len() <= limits::NAME_BYTES
@@ -177,7 +181,7 @@ impl Resident {
             })
             .collect();
         if !devices.is_empty() {
-            let noted = home.db.write_urgently(move |db| {
+            let noted = peers.db.write_urgently(move |db| {
                 devices
                     .iter()
                     .try_for_each(|it| members::note_device(db, &did, it))
@@ -186,9 +190,9 @@ impl Resident {
         }
 
         let named = self.last_names().await?;
-        let room = home.db.read(move |db| rooms::of(db, &did)).await?;
-        let alone = home.members.read().iter().len() == 1;
-        let (mut link, mut wanted) = (home.link.lock(), Vec::new());
+        let room = peers.db.read(move |db| rooms::of(db, &did)).await?;
+        let alone = peers.members.roster.read().iter().len() == 1;
+        let (mut link, mut wanted) = (peers.link.lock(), Vec::new());
         let believed = alone && theirs.epoch == link.host().epoch;
         for (group, standing, since) in theirs.groups.into_iter().take(GROUPS) {
             if !link.has_room_for(group, &did, room.as_ref()) {
@@ -200,9 +204,13 @@ impl Resident {
                     .is_none_or(|ours| ours != standing && seat.since < since)
             });
             if is_news && link.trouble().is_none() {
-                let (home, member) = (home.clone(), self.member.clone());
+                let (peers, member) = (peers.clone(), self.member.clone());
                 tokio::spawn(async move {
-                    home.visit(&member, group, CONFIRM_PATIENCE).await.map(drop)
+                    peers
+                        .views
+                        .visit(&member, group, CONFIRM_PATIENCE)
+                        .await
+                        .map(drop)
                 });
             }
             link.keep_seat(group, did);
@@ -229,7 +237,7 @@ impl Resident {
 
     fn view(&self, group: GroupId) -> Option<Blob> {
         let saved = self
-            .home
+            .peers
             .link
             .lock()
             .view_for(group, &self.member.did)?
@@ -241,7 +249,7 @@ impl Resident {
         let Some(view) = saved.map(|saved| View::restore(&saved)).transpose()? else {
             return Ok(());
         };
-        let mut link = self.home.link.lock();
+        let mut link = self.peers.link.lock();
         if view.core().is_some_and(|core| core.host == link.host_key()) {
             link.adopt_view(group, view);
         }
@@ -252,7 +260,7 @@ impl Resident {
     async fn tell_retractions(&self, session: &mut Session<TlsLine>) -> Result<(), Failure> {
         let did = self.member.did;
         let unsaved = self
-            .home
+            .peers
             .db
             .read(move |db| edits::unsaved_retractions(db, &did));
         let newest = unsaved
@@ -295,7 +303,7 @@ impl Resident {
                 heard.push(Stored::open(edit.item.run, Fate::Refused(DISOWNED.into()))?);
             }
         }
-        let stored = self.home.db.write(move |db| {
+        let stored = self.peers.db.write(move |db| {
             let mut room = OFFERS.saturating_sub(edits::disowned_retractions(db, &did)?.len());
             for stored in heard {
                 if room > 0 && !edits::exists(db, stored.id())? {

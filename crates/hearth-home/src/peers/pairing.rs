@@ -13,6 +13,7 @@ use hearth_core::{FORMAT_VERSION, Hash, Invalid, PublicKey, Salt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::Peers;
 use super::contacts::Contact;
 use super::meeting::{minutes, promptly};
 use super::site::Resident;
@@ -20,7 +21,6 @@ use crate::Error;
 use crate::api::{
     AcceptPairing, AddMember, GrantDevice, OfferPairing, Origin, Paired, Pairing, PeerKind,
 };
-use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::store::peers;
@@ -33,7 +33,7 @@ const OFFERS: usize = 1000;
 const NO_SUCH_CODE: &str = "this code is wrong, used or expired; make a new one with `hearth pair`";
 
 /// A code that has not been used.
-pub(super) struct Offer {
+pub(crate) struct Offer {
     secret: Salt,
     member: Arc<Member>,
     request: OfferPairing,
@@ -50,14 +50,14 @@ struct Joining {
     endpoint: Option<String>,
 }
 
-impl Home {
+impl Peers {
     /// A member has one code at a time.
     pub(crate) fn offer_pairing(
         &self,
         member: Arc<Member>,
         request: OfferPairing,
     ) -> Result<Pairing, Error> {
-        let (card, secret) = (self.peers.card(&member)?, Salt(rand::random()));
+        let (card, secret) = (self.reach.card(&member.device)?, Salt(rand::random()));
         let seconds = request.lasts_ms.div_ceil(1000) as usize;
         Invalid::within(
             "a code's lifetime in seconds",
@@ -69,8 +69,8 @@ impl Home {
             request.name.len(),
             hearth_core::limits::NAME_BYTES,
         )?;
-        self.root(&member, request.phrase.as_deref())?;
-        let mut offers = self.peers.offers.lock();
+        self.members.root(&member, request.phrase.as_deref())?;
+        let mut offers = self.offers.lock();
         offers.retain(|offer| offer.member.did != member.did);
         Invalid::within("the number of codes in force", offers.len() + 1, OFFERS)?;
         let until_ms = now_ms() + request.lasts_ms;
@@ -87,10 +87,7 @@ impl Home {
 
     /// Forgets the codes that have expired, and any phrase that was held for them.
     pub(super) fn expire_offers(&self) {
-        self.peers
-            .offers
-            .lock()
-            .retain(|offer| now_ms() < offer.until_ms);
+        self.offers.lock().retain(|offer| now_ms() < offer.until_ms);
     }
 
     /// The side that made the code. Returns the member and their new device, if the code was good.
@@ -103,7 +100,6 @@ impl Home {
         // A guess learns nothing from the time taken: the next connection's proof is another.
         let is_meant = |offer: &&Offer| session.proof(&offer.secret.0, false) == proof;
         let meant = self
-            .peers
             .offers
             .lock()
             .iter()
@@ -121,7 +117,6 @@ impl Home {
         let Joining { keys, endpoint } = session.receive().await?;
         let endpoint: Option<Endpoint> = endpoint.map(|text| text.parse()).transpose()?;
         let used = self
-            .peers
             .offers
             .lock()
             .extract_if(.., |it| it.secret == secret)
@@ -133,7 +128,11 @@ impl Home {
         else {
             return session.refuse(NO_SUCH_CODE).await.map(|()| None);
         };
-        let known = self.devices(&member).await.map_err(io::Error::from)?;
+        let known = self
+            .owning
+            .devices(&member)
+            .await
+            .map_err(io::Error::from)?;
         let is_spent = |key: &PublicKey| {
             *key == known.this || known.devices.iter().any(|it| it.key == *key && it.revoked)
         };
@@ -142,6 +141,7 @@ impl Home {
             .find(|key| !is_spent(key))
             .ok_or(Invalid::Shape("it has no key to grant"))?;
         let granted = self
+            .owning
             .grant_device(&member, GrantDevice { key, name, phrase })
             .await;
         session
@@ -202,14 +202,14 @@ impl Home {
         self.db
             .write(move |db| peers::put(db, &did, &card, false))
             .await?;
-        let identity = self.identity(&member);
+        let identity = self.members.identity(&member);
         let outcome = Resident {
-            home: self.clone(),
+            peers: self.clone(),
             member,
         }
         .sync(&mut session, peer)
         .await;
-        let mut schedule = self.peers.schedule.lock();
+        let mut schedule = self.schedule.lock();
         schedule.met(&contact, minutes(began, session.tally, outcome.map(drop)));
         Ok(Paired {
             identity,
@@ -235,6 +235,7 @@ impl Home {
         let peer = session.greeted().await?;
         let here = self
             .members
+            .roster
             .read()
             .get(peer.did.as_str())
             .map(|it| it.device.key.public());
@@ -243,29 +244,25 @@ impl Home {
 
         let fresh = Seed::random();
         let keys = here.into_iter().chain([fresh.key().public()]).collect();
-        let endpoint = self
-            .peers
-            .args
-            .peer_address
-            .as_ref()
-            .map(Endpoint::to_string);
+        let endpoint = self.reach.endpoint.as_ref().map(Endpoint::to_string);
         session.send(&Joining { keys, endpoint }).await?;
         let (key, grant): (PublicKey, String) = session.receive().await?;
         let admitted = async {
             self.keys
                 .save(Vec::from_iter((Some(key) != here).then_some(fresh)))
                 .await?;
-            let fence = self.peers.fence();
+            let fence = self.reach.fence.clone();
             self.link.lock().adopt_host(Host { fence, ..host })?;
-            self.save(false).await?;
+            self.driver.save(false).await?;
             let did = self
+                .members
                 .add_member(AddMember {
                     name,
                     origin: Origin::Grant(grant),
                 })
                 .await?
                 .did;
-            self.member(Some(did.as_str())).await
+            self.members.member(Some(did.as_str())).await
         };
         let member = admitted.await.map_err(io::Error::from)?;
         session.greet(&member.device).await?;
@@ -294,7 +291,8 @@ impl Home {
                 "this code is from this server, or a copy of it; use it on the new one".into(),
             ));
         }
-        self.name_for(&peer.did, name.into())
+        self.members
+            .name_for(&peer.did, name.into())
             .map(drop)
             .map_err(|error| Error::Invalid(format!("{error} with --name")))
     }

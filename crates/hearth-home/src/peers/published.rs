@@ -5,27 +5,13 @@
 
 use hearth_client::View;
 use hearth_client::peer::{Card, warm_members};
-use hearth_core::page::{Channel, Core};
-use hearth_core::{ChannelNo, Did, GroupId, Record, cbor};
+use hearth_core::{Did, GroupId, Record, cbor};
 
-use crate::connection::Link;
+use crate::link::Link;
+use crate::views::{CARD_CHANNEL, card_channel};
 
-/// The channel for addresses, if a group has one.
-const CHANNEL: &str = "peers";
 /// How many of that channel's newest posts are looked at.
 const POSTS: u32 = 200;
-
-/// Where a group's addresses are published: in `peers`, or else in its first open channel.
-pub(crate) fn card_channel(core: &Core) -> Option<(ChannelNo, &Channel)> {
-    let open = || {
-        (0..)
-            .zip(&core.channels)
-            .filter(|(_, it)| it.closed.is_none())
-    };
-    open()
-        .find(|(_, it)| hearth_core::text::same(&it.name, CHANNEL))
-        .or_else(|| open().next())
-}
 
 /// The newest address of each member who published one, newest first.
 pub(super) fn cards(view: &View) -> Vec<(Did, Card)> {
@@ -52,7 +38,8 @@ impl Link {
             return;
         };
         let channel = view.core().and_then(card_channel);
-        let is_named = channel.is_some_and(|(_, it)| hearth_core::text::same(&it.name, CHANNEL));
+        let is_named =
+            channel.is_some_and(|(_, it)| hearth_core::text::same(&it.name, CARD_CHANNEL));
         let (number, is_used) = (channel.map(|it| it.0), is_named || !cards(view).is_empty());
         if let Some(number) = number.filter(|_| !client.is_aside(group)) {
             client.posts(group, number, None, POSTS);

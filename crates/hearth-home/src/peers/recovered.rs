@@ -14,7 +14,7 @@ use crate::store::recovered::{self, Recovered};
 impl Resident {
     async fn recovered_edits(&self) -> Result<Vec<(EditId, u32)>, Error> {
         let did = self.member.did;
-        self.home
+        self.peers
             .db
             .read(move |db| recovered::edits(db, &did))
             .await
@@ -45,7 +45,7 @@ impl Resident {
                 .filter(|(edit, held)| taker.get(edit) < Some(held))
             {
                 if !taking {
-                    let whole = self.home.db.read(move |db| {
+                    let whole = self.peers.db.read(move |db| {
                         let with_parts = |it: Recovered| {
                             Ok(Recovered {
                                 parts: records::parts(db, it.group, &it.record)?,

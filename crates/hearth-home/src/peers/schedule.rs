@@ -15,12 +15,12 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use super::Peers;
 use super::contacts::Contact;
 use super::published::cards;
 use crate::Error;
 use crate::api::{Meeting, PeerInfo, PeerKind};
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 use crate::store::edits;
 
 /// The shortest pause, and the longest: with the host in reach, and without.
@@ -38,7 +38,7 @@ const MEETINGS: usize = 16;
 
 /// How each member's last meeting with each peer went.
 #[derive(Default)]
-pub(super) struct Schedule(HashMap<(Did, Card), Acquaintance>);
+pub(crate) struct Schedule(HashMap<(Did, Card), Acquaintance>);
 
 struct Acquaintance {
     last: Option<Meeting>,
@@ -124,7 +124,7 @@ impl Schedule {
     }
 }
 
-impl Home {
+impl Peers {
     /// Dials peers as they come due, for ever.
     pub(crate) async fn keep_syncing(self: Arc<Self>) {
         let (room, mut lookout) = (Arc::new(Semaphore::new(MEETINGS)), Lookout::default());
@@ -134,10 +134,10 @@ impl Home {
         loop {
             ticks.tick().await;
             self.expire_offers();
-            self.lend(|client, cargo| cargo.drive(client));
+            self.driver.lend(|client, cargo| cargo.drive(client));
             let stirred = std::mem::take(&mut self.link.lock().stirred);
             for did in &stirred {
-                let members = self.members.read();
+                let members = self.members.roster.read();
                 members.get(did.as_str()).map(|it| it.news.send(()));
             }
             let (cut_off, lost) = lookout.look(&mut self.link.lock());
@@ -146,19 +146,19 @@ impl Home {
             if let Ok(contacts) = &contacts {
                 let dials = contacts.iter().any(|it| it.kind != PeerKind::Own);
                 let mut link = self.link.lock();
-                link.has_peers = dials || self.peers.args.peer_listen.is_some();
+                link.has_peers = dials || self.reach.endpoint.is_some();
                 link.is_isolated = !link.has_peers && contacts.is_empty();
             }
-            let mut schedule = self.peers.schedule.lock();
+            let mut schedule = self.schedule.lock();
             schedule
                 .0
                 .retain(|_, known| known.under_way || known.at.elapsed() < MEMORY);
             for contact in contacts.into_iter().flatten() {
                 if schedule.begin(&contact, stirred.contains(&contact.member), cut_off) {
-                    let (home, room) = (self.clone(), room.clone());
+                    let (peers, room) = (self.clone(), room.clone());
                     tokio::spawn(async move {
                         let _room = room.acquire().await;
-                        home.meet(&contact).await;
+                        peers.meet(&contact).await;
                     });
                 }
             }

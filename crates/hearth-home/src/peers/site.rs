@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Item, Site, Stamp};
+use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Site, Stamp};
 use hearth_client::{Client, View};
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
@@ -13,12 +13,12 @@ use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt, Seq, Ver
 use rusqlite::Connection;
 use tokio::time::timeout;
 
+use super::Peers;
 use crate::Error;
-use crate::connection::Note;
-use crate::home::Home;
+use crate::following::ReadersKnown;
+use crate::link::Note;
 use crate::members::Member;
-use crate::owning::Checked;
-use crate::returning::ReadersKnown;
+use crate::owning::{Checked, whole_item};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::recovered::Recovered;
 use crate::store::retractions::{self, Known};
@@ -32,26 +32,27 @@ const DOUBTED: usize = 32_000;
 
 /// A member, at home.
 pub(super) struct Resident {
-    pub(super) home: Arc<Home>,
+    pub(super) peers: Arc<Peers>,
     pub(super) member: Arc<Member>,
 }
 
 impl Resident {
     pub(super) async fn keep_recovered(&self, record: Recovered) -> Result<(), Error> {
-        let (recovered, _turn) = (vec![record], self.home.turn(&self.member).await);
+        let (recovered, _turn) = (vec![record], self.peers.intake.turn(&self.member).await);
         let checked = Checked {
             recovered,
             ..Checked::default()
         };
         let open = Default::default();
-        self.home
+        self.peers
+            .owning
             .take_in(self.member.did, checked, &open, false)
             .await
             .map(drop)
     }
 
     fn seen(&self, group: GroupId) -> Seq {
-        (self.home.link.lock().client().view(group)).map_or(0, View::seq)
+        (self.peers.link.lock().client().view(group)).map_or(0, View::seq)
     }
 }
 
@@ -61,37 +62,40 @@ impl Site for Resident {
     }
 
     fn groups(&self) -> Vec<GroupId> {
-        self.home.link.lock().visible(&self.member.did)
+        self.peers.link.lock().visible(&self.member.did)
     }
 
     fn reads(&self, group: GroupId) -> bool {
-        let mut link = self.home.link.lock();
+        let mut link = self.peers.link.lock();
         link.view_for(group, &self.member.did).is_some()
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut Client, &mut Cargo) -> T) -> T {
-        self.home.lend(work)
+        self.peers.driver.lend(work)
     }
 
     async fn call<M: Method + Send>(&self, input: M) -> Result<M::Output, Problem> {
-        self.home.call(&self.member.device, input).await
+        self.peers.link.call(&self.member.device, input).await
     }
 
     async fn queued(&self, group: GroupId) -> io::Result<Vec<Stamp>> {
         let did = self.member.did;
-        let queued = self.home.db.read(move |db| stamps::queued(db, &did, group));
+        let queued = self
+            .peers
+            .db
+            .read(move |db| stamps::queued(db, &did, group));
         Ok(queued.await?)
     }
 
     async fn changes_to_private(&self, group: GroupId) -> io::Result<Vec<EditId>> {
         let (did, seq) = (self.member.did, self.seen(group));
         let unseen = move |db: &Connection| edits::changes_to_private(db, &did, group, seq);
-        Ok(self.home.db.read(unseen).await?)
+        Ok(self.peers.db.read(unseen).await?)
     }
 
     async fn shuts_out(&self, group: GroupId, peer: Did) -> io::Result<bool> {
         let (did, seq) = (self.member.did, self.seen(group));
-        let unseen = (self.home.db).read(move |db| edits::unseen_deeds(db, &did, group, seq));
+        let unseen = (self.peers.db).read(move |db| edits::unseen_deeds(db, &did, group, seq));
         let counts = |it: &&Stored| match it.fate {
             Fate::Decided(Verdict::Rejected(rejection)) => rejection.cause > Some(seq),
             _ => true,
@@ -110,9 +114,9 @@ impl Site for Resident {
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {
         let (did, device) = (self.member.did, self.member.device.clone());
         let groups = self.groups().into_iter();
-        let trust = |group| (group, self.home.link.lock().readers_known(group, did));
+        let trust = |group| (group, self.peers.link.lock().readers_known(group, did));
         let trust = Vec::from_iter(groups.map(trust));
-        let batch = self.home.db.read(move |db| {
+        let batch = self.peers.db.read(move |db| {
             let (epoch, mut bytes) = (settings::host(db)?.epoch, 0);
             let (mut given, mut in_doubt) = (HashSet::new(), HashSet::new());
             for (group, known) in trust {
@@ -147,7 +151,7 @@ impl Site for Resident {
     }
 
     async fn foreign(&self, stamps: Vec<Stamp>) -> io::Result<Vec<Stamp>> {
-        let foreign = self.home.db.read(move |db| {
+        let foreign = self.peers.db.read(move |db| {
             let foreign =
                 |stamp: Stamp| edits::exists(db, stamp.id).map(|own| (!own).then_some(stamp));
             stamps
@@ -159,16 +163,16 @@ impl Site for Resident {
     }
 
     async fn records(&self, group: GroupId, mut refs: Vec<BodyRef>) -> io::Result<Vec<Body>> {
-        refs.retain(|it| self.home.link.lock().shows_records(group, it.uri.owner));
+        refs.retain(|it| self.peers.link.lock().shows_records(group, it.uri.owner));
         Ok(self
-            .home
+            .peers
             .db
             .read(move |db| records::get_all(db, group, &refs))
             .await?)
     }
 
     fn settle(&self, receipts: &[&Receipt]) {
-        let mut link = self.home.link.lock();
+        let mut link = self.peers.link.lock();
         for it in receipts {
             link.receive(self.member.did, it);
         }
@@ -176,7 +180,7 @@ impl Site for Resident {
 
     async fn doubted(&self, group: GroupId) -> io::Result<(Vec<EditId>, Vec<EditId>)> {
         let did = self.member.did;
-        let doubted = self.home.db.read(move |db| {
+        let doubted = self.peers.db.read(move |db| {
             let (closings, _) = closings::unrecalled(db, group)?;
             Ok((returning::reopened(db, group, &did, DOUBTED)?, closings))
         });
@@ -184,7 +188,7 @@ impl Site for Resident {
     }
 
     fn confirm_closings(&self, receipts: &[&Receipt]) {
-        let mut link = self.home.link.lock();
+        let mut link = self.peers.link.lock();
         let epoch = link.host().epoch;
         for it in receipts.iter().filter(|it| Some(it.epoch) == epoch) {
             link.note(Note::Survived(it.group, it.id));
@@ -192,7 +196,7 @@ impl Site for Resident {
     }
 
     fn is_alone(&self) -> bool {
-        self.home.link.lock().has_one_member()
+        self.peers.link.lock().has_one_member()
     }
 
     async fn heed(&self, retractions: &[&Genuine]) -> io::Result<()> {
@@ -200,7 +204,7 @@ impl Site for Resident {
             return Ok(());
         }
         let runs = Vec::from_iter(retractions.iter().map(|it| it.item.run.clone()));
-        let counting = self.home.db.read(move |db| {
+        let counting = self.peers.db.read(move |db| {
             let mut counting = Vec::new();
             for run in runs {
                 let it = Stored::open(run, Fate::Pending)?;
@@ -211,15 +215,15 @@ impl Site for Resident {
             }
             Ok(counting)
         });
-        let (counting, mut link) = (counting.await?, self.home.link.lock());
+        let (counting, mut link) = (counting.await?, self.peers.link.lock());
         counting.into_iter().for_each(|known| link.heed(known));
         Ok(())
     }
 
     async fn save(&self) -> io::Result<()> {
         // With the host in reach, a view that a crash sets back is soon made up.
-        let views = self.home.link.lock().trouble().is_some();
-        Ok(self.home.save_all(views).await?)
+        let views = self.peers.link.lock().trouble().is_some();
+        Ok(self.peers.driver.save_all(views).await?)
     }
 }
 
@@ -229,8 +233,8 @@ impl Archive for Resident {
     }
 
     async fn index(&self) -> io::Result<Arc<Index>> {
-        let (did, indexes) = (self.member.did, self.home.peers.indexes.clone());
-        let index = self.home.db.read(move |db| {
+        let (did, indexes) = (self.member.did, self.peers.indexes.clone());
+        let index = self.peers.db.read(move |db| {
             let mut indexes = indexes.lock();
             let changed = stamps::changed(db, &did)?;
             let index = indexes.entry(did).or_default();
@@ -248,8 +252,8 @@ impl Archive for Resident {
         epoch: Option<u32>,
         open: &BTreeSet<EditId>,
     ) -> io::Result<()> {
-        let (did, _turn) = (self.member.did, self.home.turn(&self.member).await);
-        self.home.link.lock().assume_epoch(epoch);
+        let (did, _turn) = (self.member.did, self.peers.intake.turn(&self.member).await);
+        self.peers.link.lock().assume_epoch(epoch);
         let takes_back = |it: &Genuine| it.item.erased || it.action.class() == Class::Withdrawal;
         let is_urgent = edits.iter().all(takes_back);
         let mut checked = Checked {
@@ -261,13 +265,16 @@ impl Archive for Resident {
             (checked.tombstones).extend(erased.map(|uri| (edit.group, uri)));
             checked.add(edit.item).map_err(Error::from)?;
         }
-        self.home.take_in(did, checked, open, is_urgent).await?;
-        self.home.settled.notify_waiters();
+        self.peers
+            .owning
+            .take_in(did, checked, open, is_urgent)
+            .await?;
+        self.peers.link.settled.notify_waiters();
         Ok(())
     }
 }
 
-impl Home {
+impl Peers {
     /// Reads the edits of the members who have several devices, so that their first sync is as quick
     /// as any other. If that fails, that sync tries again.
     pub(super) async fn read_indexes(self: &Arc<Self>) {
@@ -277,10 +284,10 @@ impl Home {
             .await
             .unwrap_or_default()
         {
-            if let Ok(member) = self.member(Some(did.as_str())).await {
+            if let Ok(member) = self.members.member(Some(did.as_str())).await {
                 drop(
                     Resident {
-                        home: self.clone(),
+                        peers: self.clone(),
                         member,
                     }
                     .index()
@@ -289,37 +296,4 @@ impl Home {
             }
         }
     }
-}
-
-/// An edit as it goes to another of its author's servers, or into an export.
-pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<Item, Error> {
-    let pins = stored
-        .uri()
-        .filter(|_| stored.edit.action.content().is_some());
-    let erased = pins.map_or(Ok(false), |uri| {
-        records::is_retracted(db, stored.group, &uri)
-    })?;
-    let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
-    let parts = stored.parts(db, record.as_ref())?;
-    let private = stored.is_private && stored.seq().is_none();
-    let guards = stored.seq().map_or(stored.guards, |_| Vec::new());
-    let (verdict, refusal) = match stored.fate {
-        Fate::Pending if !guards.is_empty() => (None, Some(edits::NOT_SENT_PAST_BAN.into())),
-        _ if stored.awaits_text => (None, None),
-        fate => fate.parts(),
-    };
-    Ok(Item {
-        attestations: Vec::new(),
-        withheld: false,
-        private,
-        unchaining: stored.unchaining,
-        guards,
-        parts,
-        run: stored.run,
-        uncached: record.as_ref().is_some_and(|record| record.uncached),
-        body: record.map(|record| record.bytes),
-        erased,
-        verdict,
-        refusal,
-    })
 }

@@ -10,15 +10,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::Applied;
-use hearth_core::wire::call::{EditVerdict, GetAttestations, GetVerdicts, Proof};
+use hearth_core::wire::call::{EditVerdict, GetAttestations, GetVerdicts};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Device, Did, EditId, GroupId, Receipt, Seq, Verdict, limits};
+use hearth_core::{Device, Did, EditId, GroupId, Verdict, limits};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Returner;
 use crate::Error;
-use crate::connection::{Link, Note};
-use crate::home::{Home, now_us};
+use crate::clock::now_us;
+use crate::link::{Link, Note};
 use crate::store::edits::Fate;
 use crate::store::{attestations, closings, edits, false_epochs};
 
@@ -31,79 +31,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// How many runs of one edit each are sure to fit in a call.
 const SHOWN_RUNS: usize = limits::CLIENT_MESSAGE_BYTES / (2 * limits::EDIT_BYTES);
 
-/// Each member waits a random time of up to this much for each member of the group, before asking for
-/// the host's word on a closing that they saw. So some soon have it, and a large group does not swamp the host.
-const SPREAD_MS: u64 = 10;
-
-impl Link {
-    /// Takes a receipt that a peer brought for an edit of `author`'s.
-    pub(crate) fn receive(&mut self, author: Did, receipt: &Receipt) {
-        let &Receipt { group, id, .. } = receipt;
-        self.proven(Some(receipt.epoch), group, author, id, receipt.verdict);
-        if receipt.kept && Some(receipt.epoch) >= self.host.epoch {
-            self.notes.push(Note::Confirmed(vec![id]));
-        }
-        if let Some(signed) = &receipt.attestation {
-            self.client().remember(signed);
-        }
-        self.notes
-            .extend(receipt.attestation.clone().map(Note::Carried));
-    }
-
-    /// Takes the proof that came with some verdicts.
-    pub(crate) fn proved(&mut self, group: GroupId, proof: Proof) {
-        let epoch = proof
-            .attestations
-            .first()
-            .and_then(|it| it.unverified().ok());
-        if let Some((readers, it)) = proof.readers.zip(epoch) {
-            self.notes
-                .push(Note::Readers((group, it.epoch), readers, false));
-        }
-        for signed in &proof.attestations {
-            self.client().remember(signed);
-        }
-        self.notes
-            .extend(proof.attestations.into_iter().map(Note::Attested));
-    }
-
-    /// Notes that a private group's view shows a closing. With no `entries` it has begun anew, and
-    /// may have skipped some.
-    pub(crate) fn note_closings(
-        &mut self,
-        group: GroupId,
-        entries: Option<&[Applied]>,
-    ) -> Option<()> {
-        self.witness(group, entries.unwrap_or_default());
-        let last = match entries {
-            Some(all) => Some(
-                all.iter()
-                    .rfind(|it| it.entry.closes().is_some())?
-                    .entry
-                    .seq,
-            ),
-            None => None,
-        };
-        self.note_closing(group, last)
-    }
-
-    /// Notes that a private group may have closings up to an entry, or else up to its view's last.
-    pub(crate) fn note_closing(&mut self, group: GroupId, last: Option<Seq>) -> Option<()> {
-        let view = self.connection.peek().view(group)?;
-        let (core, epoch) = (view.core().filter(|it| !it.profile.public)?, view.epoch()?);
-        let seq = last.unwrap_or(view.seq());
-        let due_ms = now_us() / 1000 + rand::random_range(0..=u64::from(core.active) * SPREAD_MS);
-        self.notes.push(Note::Unlisted((group, epoch), seq, due_ms));
-        Some(())
-    }
-}
-
-impl Home {
+impl Returner {
     /// Asks for the attestations that are missing, for ever.
     pub(crate) async fn keep_attesting(self: Arc<Self>) {
         let mut failed = HashMap::<(GroupId, Did), Instant>::new();
         loop {
-            let settled = self.settled.notified();
+            let settled = self.link.settled.notified();
             failed.retain(|_, at| at.elapsed() < PAUSE);
             let mut due = Vec::new();
             if self.link.lock().trouble().is_none() {
@@ -145,14 +78,14 @@ impl Home {
         loop {
             let pause = (connected.elapsed() / 8).clamp(PAUSE, LONGEST_PAUSE);
             let is_offline = |link: &mut Link| link.trouble().map(drop);
-            if (self.until(Instant::now() + pause, is_offline).await).is_some() {
+            if (self.link.until(Instant::now() + pause, is_offline).await).is_some() {
                 sleep(PAUSE).await;
                 connected = Instant::now();
                 continue;
             }
             self.link.lock().try_refused_again();
             self.ask_after_seals().await;
-            self.changed.notify_waiters();
+            self.link.changed.notify_waiters();
             if let Err(error) = self.ask_after_disowned().await {
                 tracing::debug!("no word of revoked devices' edits for now: {error}");
             }
@@ -178,7 +111,7 @@ impl Home {
                     ids: ids.to_vec(),
                     closings_after: 0,
                 };
-                let found = self.call(&device, question).await;
+                let found = self.link.call(&device, question).await;
                 if (found.as_ref()).is_err_and(|it| it.error == ProblemCode::NotFound) {
                     self.ask_by_runs(&device, group, ids).await?;
                 }
@@ -215,13 +148,13 @@ impl Home {
                 runs: runs.await?,
                 signed: true,
             };
-            let found = self.call(device, question).await.into_iter();
+            let found = self.link.call(device, question).await.into_iter();
             let receipts = found
                 .flat_map(|it| it.receipts)
                 .flat_map(|it| it.unverified());
             for receipt in receipts.filter(|it| matches!(it.verdict, Verdict::Saved(_))) {
                 self.link.lock().receive(device.author, &receipt);
-                self.unsaved.notify_one();
+                self.link.unsaved.notify_one();
             }
         }
         Ok(())
@@ -260,7 +193,7 @@ impl Home {
             // A peer's frame may have overtaken the reply.
             link.notes.extend(link.shown.drain(..).map(Note::Shown));
         }
-        self.save(false).await
+        self.driver.save(false).await
     }
 
     /// Asks the host for the verdicts on up to a call's worth of edits, gives them to `take`, and
@@ -296,7 +229,7 @@ impl Home {
             ids,
             closings_after: listed,
         };
-        let reply = self.call(&device, question).await;
+        let reply = self.link.call(&device, question).await;
         let mut link = self.link.lock();
         let epoch = link.learn_from_reply(epoch, reply.as_ref().ok().map(|found| found.epoch));
         let (is_current, log) = (link.host.epoch == epoch, (group, epoch.unwrap_or(0)));
@@ -325,7 +258,7 @@ impl Home {
         };
         link.notes
             .extend((taken.is_ok() && is_told && seen > 0).then_some(Note::Listed(log, seen)));
-        self.unsaved.notify_one();
+        self.link.unsaved.notify_one();
         taken
     }
 }

@@ -4,9 +4,9 @@
 use hearth_core::{Action, Device, EditId};
 
 use super::Pair;
+use super::Returner;
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 use crate::store::edits;
 
 impl Link {
@@ -20,7 +20,7 @@ impl Link {
     }
 }
 
-impl Home {
+impl Returner {
     /// Reports with the member's root key, if that is here. The report names this device, so the seal
     /// goes on waiting for it.
     pub(super) async fn report_by_root(
@@ -32,7 +32,7 @@ impl Home {
         let Some(seed) = self.keys.load(pair.1.root_key()?)? else {
             return Ok(true);
         };
-        let is_due = !self.link_in(epoch)?.is_confirmed(pair);
+        let is_due = !self.link.lock_in(epoch)?.is_confirmed(pair);
         let reports = Vec::from_iter(is_due.then_some((report, Vec::new())));
         self.tell_as(Some(&Device::root(seed.key())), pair, epoch, reports)
             .await
@@ -47,7 +47,7 @@ impl Home {
         let pending = self
             .db
             .read(move |db| edits::pending_in(db, &author, group));
-        let (pending, mut link) = (pending.await?, self.link_in(epoch)?);
+        let (pending, mut link) = (pending.await?, self.link.lock_in(epoch)?);
         let is_doubted = |id: &EditId| {
             link.retry(id).is_some_and(|it| it.is_doubted())
                 && link.client().held_for(group, author, *id).is_none()

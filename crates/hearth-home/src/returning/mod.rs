@@ -8,70 +8,51 @@
 
 mod attesting;
 mod confirming;
-mod epoch;
 mod proving;
+mod renewing;
 mod reporting;
 mod stranded;
 mod summons;
 mod testifying;
-mod waits;
+mod vouching;
 mod witnessing;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::Applied;
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Class, Did, EditId, Effect, Grounds, GroupId, Verdict, Wait};
+use hearth_core::{Action, Class, EditId, Grounds, Verdict, Wait};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-pub(crate) use self::reporting::ReadersKnown;
-pub(crate) use self::waits::Waits;
-pub(crate) use self::witnessing::Unfetched;
 use crate::Error;
-use crate::connection::{Link, Note};
-use crate::home::Home;
+use crate::accepting::Intake;
+use crate::connection::SharedLink;
+use crate::driver::Driver;
+use crate::keys::KeyFiles;
+use crate::link::Pair;
+use crate::link::{Link, Note};
+use crate::members::Members;
+use crate::store::Database;
 use crate::store::attestations;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::returning::{self, Returning};
-
-/// A member in a group.
-pub(crate) type Pair = (GroupId, Did);
 
 /// How many pairs are at work at once.
 const AT_ONCE: usize = 32;
 /// How long the next edits wait for the answers to those before them.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
-/// The first rest, which doubles up to the longest.
-const REST: Duration = Duration::from_secs(1);
-const LONGEST_REST: Duration = Duration::from_secs(600);
 
-/// The pairs that have edits to bring back, or a report to make.
-#[derive(Default)]
-pub(crate) struct Returns {
-    /// Whether a new epoch is known that the disk has yet to hear of. Nothing is sent or supplied.
-    pub(crate) reopening: bool,
-    pairs: HashMap<Pair, Return>,
-    pub(crate) carried: testifying::Carried,
-}
-
-#[derive(Default)]
-struct Return {
-    /// The other edits of the pair, for as long as they are held.
-    held: Option<BTreeSet<EditId>>,
-    /// Whether they are held for a join that waits for the seal.
-    is_behind_join: bool,
-    /// When to make the next round.
-    due: Option<Instant>,
-    is_at_work: bool,
-    rests: u32,
-    /// The edits whose saving calls for a round at once.
-    awaited: HashSet<EditId>,
-    /// Whether something waits for an edit whose id is not known, such as someone's joining.
-    awaits_unknown: bool,
+/// Brings back what the host has lost.
+pub(crate) struct Returner {
+    pub(crate) db: Database,
+    pub(crate) keys: KeyFiles,
+    pub(crate) link: Arc<SharedLink>,
+    pub(crate) members: Arc<Members>,
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) intake: Arc<Intake>,
 }
 
 /// An edit that is about to be sent again.
@@ -98,139 +79,6 @@ impl Sent {
             link.has_answered(id) || link.client().held_for(group, author, *id).is_some()
         };
         self.edits.iter().all(is_over) && self.joins.is_empty()
-    }
-}
-
-impl Returns {
-    /// A new epoch has just been heard of.
-    pub(crate) fn reopening() -> Self {
-        Self {
-            reopening: true,
-            ..Self::default()
-        }
-    }
-
-    pub(crate) fn has(&self, pair: Pair) -> bool {
-        self.reopening || self.pairs.contains_key(&pair)
-    }
-
-    pub(crate) fn has_any_of(&self, group: GroupId) -> bool {
-        self.reopening || self.pairs.keys().any(|pair| pair.0 == group)
-    }
-
-    /// Tells of a group whether some pair of it is in a round, or has yet to end its first.
-    pub(crate) fn busy_groups(&self) -> impl Fn(GroupId) -> bool {
-        let busy = (self.pairs.iter()).filter(|(_, of)| of.is_at_work || of.held.is_some());
-        let groups: HashSet<_> = busy.map(|(pair, _)| pair.0).collect();
-        move |group| self.reopening || groups.contains(&group)
-    }
-
-    /// Starts on a pair, and holds its other edits until the first round is over.
-    pub(crate) fn begin(&mut self, pair: Pair) {
-        let of = self.pairs.entry(pair).or_default();
-        of.held.get_or_insert_default();
-        of.due = Some(Instant::now());
-    }
-
-    /// Whether a pair's first round is still to end.
-    pub(crate) fn holds(&self, pair: Pair) -> bool {
-        self.reopening || self.pairs.get(&pair).is_some_and(|of| of.held.is_some())
-    }
-
-    /// Whether an edit is held for a join that waits for the seal, and so cannot be sent before that goes.
-    pub(crate) fn holds_for_seal(&self, pair: Pair, id: &EditId) -> bool {
-        let of = self.pairs.get(&pair).filter(|of| of.is_behind_join);
-        (of.and_then(|of| of.held.as_ref())).is_some_and(|held| held.contains(id))
-    }
-
-    /// Plans a round for now.
-    pub(crate) fn hurry(&mut self, pair: Pair) {
-        self.pairs.entry(pair).or_default().due = Some(Instant::now());
-    }
-
-    /// One of a pair's own edits has a verdict, which a view need not show.
-    pub(crate) fn decided(&mut self, pair: Pair, id: EditId) {
-        if self
-            .pairs
-            .get(&pair)
-            .is_some_and(|of| of.awaited.contains(&id))
-        {
-            self.hurry(pair);
-        }
-    }
-
-    /// Holds an edit, if its pair's are held.
-    pub(crate) fn hold(&mut self, pair: Pair, id: EditId) -> bool {
-        if self.reopening {
-            self.begin(pair);
-        }
-        let held = self.pairs.get_mut(&pair).and_then(|of| of.held.as_mut());
-        held.map(|held| held.insert(id)).is_some()
-    }
-
-    /// Plans another round, for something that waits: for these edits, or with none for an unknown one.
-    pub(crate) fn rest(&mut self, pair: Pair, awaited: &[EditId]) {
-        let of = self.pairs.entry(pair).or_default();
-        of.awaits_unknown |= awaited.is_empty();
-        of.awaited.extend(awaited);
-        if of.due.is_none() {
-            of.due = Some(Instant::now() + (REST * (1 << of.rests.min(10))).min(LONGEST_REST));
-            of.rests += 1;
-        }
-    }
-
-    /// Hurries the pairs that may have waited for one of `entries`, or without those for any.
-    pub(crate) fn stir(&mut self, group: GroupId, entries: Option<&[Applied]>) {
-        let soon = Instant::now() + REST / 4;
-        for (_, of) in self.pairs.iter_mut().filter(|(pair, _)| pair.0 == group) {
-            let helps = |Applied { entry, .. }: &Applied| {
-                let gives_a_right = matches!(
-                    entry.effect,
-                    Effect::Standing { .. }
-                        | Effect::AssignRole { .. }
-                        | Effect::Role { .. }
-                        | Effect::Owner { .. }
-                );
-                of.awaited.contains(&entry.id) || of.awaits_unknown && gives_a_right
-            };
-            if entries.is_none_or(|all| all.iter().any(helps)) {
-                of.due = Some(of.due.map_or(soon, |due| due.min(soon)));
-            }
-        }
-    }
-
-    fn take_due(&mut self) -> Vec<Pair> {
-        let (now, reopening) = (Instant::now(), self.reopening);
-        let idle = self
-            .pairs
-            .iter_mut()
-            .filter(|(_, of)| !of.is_at_work && !reopening);
-        let due = idle.filter_map(|(pair, of)| {
-            of.due.take_if(|due| *due <= now)?;
-            of.is_at_work = true;
-            Some(*pair)
-        });
-        due.collect()
-    }
-
-    fn next_due(&self) -> Option<Instant> {
-        let idle = self
-            .pairs
-            .values()
-            .filter(|of| !of.is_at_work && !self.reopening);
-        idle.filter_map(|of| of.due).min()
-    }
-
-    fn end_round(&mut self, pair: Pair, failed: bool) {
-        let Some(of) = self.pairs.get_mut(&pair) else {
-            return;
-        };
-        of.is_at_work = false;
-        if failed {
-            of.due = Some(Instant::now() + REST);
-        } else if of.due.is_none() {
-            self.pairs.remove(&pair);
-        }
     }
 }
 
@@ -271,12 +119,6 @@ impl Parcel {
 }
 
 impl Link {
-    /// Takes up the edits of a pair that the disk lists as returning.
-    pub(crate) fn resume_return(&mut self, group: GroupId, author: Did) {
-        self.keep_seat(group, author);
-        self.returns.begin((group, author));
-    }
-
     fn meets_seal(&self, id: &EditId) -> bool {
         self.retry(id).is_some_and(|it| it.why == Wait::Sealed)
     }
@@ -287,12 +129,12 @@ impl Link {
     }
 }
 
-impl Home {
+impl Returner {
     /// Makes the rounds that are due, for ever.
     pub(crate) async fn keep_returning(self: Arc<Self>) {
         let turns = Arc::new(Semaphore::new(AT_ONCE));
         loop {
-            let (changed, settled) = (self.changed.notified(), self.settled.notified());
+            let (changed, settled) = (self.link.changed.notified(), self.link.settled.notified());
             let (due, epoch, next) = {
                 let mut link = self.link.lock();
                 let is_online = link.trouble().is_none();
@@ -308,17 +150,17 @@ impl Home {
                 )
             };
             for pair in due {
-                let (home, turns) = (self.clone(), turns.clone());
+                let (returner, turns) = (self.clone(), turns.clone());
                 tokio::spawn(async move {
                     let _turn = turns.acquire().await;
-                    let failed = home.make_round(pair, epoch).await.inspect_err(|error| {
+                    let failed = returner.make_round(pair, epoch).await.inspect_err(|error| {
                         tracing::debug!("edits to {} cannot return yet: {error}", pair.0);
                     });
-                    let mut link = home.link.lock();
+                    let mut link = returner.link.lock();
                     if link.host.epoch == epoch {
                         link.returns.end_round(pair, failed.is_err());
                     }
-                    home.changed.notify_waiters();
+                    returner.link.changed.notify_waiters();
                 });
             }
             tokio::select! {
@@ -337,10 +179,11 @@ impl Home {
             unrecalled = self.recall(pair, epoch).await?;
         }
         let joins = self.return_all(pair, epoch, true).await?;
-        if let Some(of) = self.link_in(epoch)?.returns.pairs.get_mut(&pair) {
+        if let Some(of) = self.link.lock_in(epoch)?.returns.pairs.get_mut(&pair) {
             of.is_behind_join = !joins.is_empty();
         }
         self.send_held(pair, epoch, !joins.is_empty()).await?;
+        let has_vouched = self.send_vouch(pair, epoch).await?;
         let obstacle = match unrecalled.is_empty() {
             true => self.report(pair, epoch).await?,
             false => Some(unrecalled),
@@ -348,8 +191,14 @@ impl Home {
         for awaited in obstacle
             .into_iter()
             .chain((!joins.is_empty()).then_some(joins))
+            .chain((!has_vouched).then(Vec::new))
         {
-            self.link_in(epoch)?.returns.rest(pair, &awaited);
+            self.link.lock_in(epoch)?.returns.rest(pair, &awaited);
+        }
+        // The host may have refused this device only for want of what it has now been told.
+        let mut link = self.link.lock_in(epoch)?;
+        if link.awaits(pair).is_some() {
+            link.ask(pair.0, pair.1);
         }
         Ok(())
     }
@@ -373,21 +222,12 @@ impl Home {
             place = last.place;
             let ids = Vec::from_iter(page.iter().map(|it| it.id));
             self.return_page(pair, epoch, page, with_posts).await?;
-            let link = self.link_in(epoch)?;
+            let link = self.link.lock_in(epoch)?;
             joins.extend(
                 ids.iter()
                     .filter(|id| link.moves.contains_key(id) && link.meets_seal(id)),
             );
         }
-    }
-
-    /// The link, unless yet another epoch has begun.
-    pub(crate) fn link_in(
-        &self,
-        epoch: Option<u32>,
-    ) -> Result<parking_lot::MutexGuard<'_, Link>, Error> {
-        let link = Some(self.link.lock()).filter(|link| link.host.epoch == epoch);
-        link.ok_or_else(|| Error::Unavailable("the host has started a new epoch".into()))
     }
 
     async fn return_page(
@@ -447,8 +287,10 @@ impl Home {
         let mut sent = Sent::default();
         self.send_parcels(pair, epoch, wave, &mut sent)?;
         let is_answered = |link: &mut Link| sent.is_answered(link, pair).then_some(());
-        self.until(Instant::now() + PATIENCE, is_answered).await;
-        self.unsaved.notify_one();
+        self.link
+            .until(Instant::now() + PATIENCE, is_answered)
+            .await;
+        self.link.unsaved.notify_one();
         Ok(())
     }
 
@@ -459,7 +301,7 @@ impl Home {
         wave: &[(Parcel, u64)],
         Sent { edits: sent, joins }: &mut Sent,
     ) -> Result<(), Error> {
-        let mut link = self.link_in(epoch)?;
+        let mut link = self.link.lock_in(epoch)?;
         for (parcel, place) in wave {
             let Parcel {
                 stored,
@@ -513,7 +355,7 @@ impl Home {
     ) -> Result<(), Error> {
         loop {
             let ids = {
-                let mut link = self.link_in(epoch)?;
+                let mut link = self.link.lock_in(epoch)?;
                 let Some(of) = link.returns.pairs.get_mut(&pair) else {
                     return Ok(());
                 };
@@ -536,7 +378,7 @@ impl Home {
                 };
                 ids.into_iter().map(load).collect::<Result<Vec<_>, Error>>()
             });
-            let (loaded, mut link) = (loaded.await?, self.link_in(epoch)?);
+            let (loaded, mut link) = (loaded.await?, self.link.lock_in(epoch)?);
             for ((id, is_own), edit) in loaded {
                 let class = edit.as_ref().map(|it| it.0.edit.action.class());
                 if is_behind_join && class != Some(Class::Withdrawal) {
@@ -566,9 +408,10 @@ impl Home {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Answer, Entry, PublicKey, Retry, Standing};
+    use hearth_core::{Answer, Did, GroupId, PublicKey, Retry};
 
     use super::*;
+    use crate::home::Home;
 
     #[tokio::test]
     async fn a_report_that_was_kept_back_is_due_once_the_seal_no_longer_doubts_the_edit() {
@@ -595,38 +438,5 @@ mod tests {
         ];
         let due = [doubted, doubted, busy, sealed].map(is_due_after);
         assert_eq!(due, [false, false, false, true]);
-    }
-
-    #[test]
-    fn a_join_hurries_only_those_who_may_wait_for_one() {
-        let group = GroupId([1; 20]);
-        let [withholder, moderator, joiner] = [1, 2, 3].map(|it| Did::of(&PublicKey([it; 32])));
-        let mut returns = Returns::default();
-        returns.rest((group, withholder), &[EditId([1; 28])]);
-        returns.rest((group, moderator), &[]);
-        let rested = Instant::now() + LONGEST_REST;
-        returns
-            .pairs
-            .values_mut()
-            .for_each(|of| of.due = Some(rested));
-        let entry = Entry {
-            seq: 9,
-            time_ms: 0,
-            id: EditId([2; 28]),
-            author: joiner,
-            effect: Effect::Standing {
-                member: 3,
-                did: joiner,
-                from: None,
-                to: Standing::Active,
-                invite: None,
-                hides: false,
-                hides_reactions: false,
-                ends: Vec::new(),
-            },
-        };
-        returns.stir(group, Some(&[Applied { entry, body: None }]));
-        let is_hurried = |did| returns.pairs[&(group, did)].due < Some(rested);
-        assert_eq!([withholder, moderator].map(is_hurried), [false, true]);
     }
 }

@@ -6,17 +6,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hearth_core::rules::RANKING_SINCE_RULES;
-use hearth_core::{Action, Attestation, EditId, Grounds, GroupId, Origin, Precedent, Signed};
+use hearth_core::{Action, Attestation, EditId, GroupId, Origin, Precedent, Signed};
 use rusqlite::Connection;
 use tokio::time::sleep;
 
 use super::Pair;
+use super::Returner;
 use super::attesting::PAUSE;
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
-use crate::store::edits::{self, Stored};
+use crate::store::edits::{self};
 use crate::store::{attestations, returning};
 
 /// An action, and the attestations that go beside it.
@@ -65,25 +63,7 @@ pub(crate) fn of_promotions(
     Ok(all)
 }
 
-impl Link {
-    /// Whether the host knows `prove`, and can read a device's word on a proof.
-    pub(crate) fn host_ranks(&self) -> bool {
-        self.connection.peek().host_rules() >= Some(RANKING_SINCE_RULES)
-    }
-
-    /// Adds this device's word to an edit's proof. Only the host knows whether the proof's key is replaced.
-    pub(crate) fn vouch_for(&self, stored: &Stored, grounds: Grounds) -> Grounds {
-        let may_count = stored.edit.action.is_ranked() && self.host_ranks();
-        match (grounds, self.devices.get(&stored.author)) {
-            (Grounds::Attested(proofs), Some(device)) if may_count => {
-                Grounds::vouched(device, stored.id(), proofs)
-            }
-            (other, _) => other,
-        }
-    }
-}
-
-impl Home {
+impl Returner {
     /// Shows the host the proofs that it lacks, for ever.
     pub(crate) async fn keep_proving(self: Arc<Self>) {
         loop {

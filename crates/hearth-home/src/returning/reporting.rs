@@ -9,95 +9,26 @@ use std::time::Duration;
 
 use hearth_core::wire::Submission;
 use hearth_core::{
-    Action, Class, Device, Did, Edit, EditId, Entry, Grounds, GroupId, Nonce, Place, Reason, Seq,
-    Standing, Verdict, Wait, limits,
+    Action, Class, Device, Did, Edit, EditId, Grounds, GroupId, Nonce, Reason, Standing, Verdict,
+    Wait, limits,
 };
 use rusqlite::Connection;
 use tokio::time::{Instant, timeout};
 
+use super::Returner;
 use super::proving::{self, Telling};
 use super::{PATIENCE, Pair, Parcel};
 use crate::Error;
-use crate::connection::{Link, Note};
-use crate::home::{Home, now_us};
+use crate::clock::now_us;
+use crate::link::{Link, Note, Seat};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{closings, members, returning};
 
 /// How often the disk is asked whether a member's own closings have their verdicts.
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
-/// Whether it is certain who a group's members are, so that a member's new posts may be handed to them.
-#[derive(PartialEq, Eq)]
-pub(crate) enum ReadersKnown {
-    Yes,
-    No,
-    /// The host is out of reach, so it is if a peer has shown that the member's own edits all survived.
-    IfNoneLost,
-}
-
 impl Link {
-    pub(crate) fn readers_known(&mut self, group: GroupId, member: Did) -> ReadersKnown {
-        let (epoch, is_returning) = (self.host.epoch, self.returns.holds((group, member)));
-        let view = self.client().view(group).filter(|it| it.epoch() >= epoch);
-        let is_open = view
-            .and_then(|it| it.core())
-            .is_some_and(|it| it.seal.is_none());
-        match is_returning {
-            _ if epoch > Some(1) && !is_open => ReadersKnown::No,
-            true if self.returns_by_peers() => ReadersKnown::IfNoneLost,
-            true => ReadersKnown::No,
-            false => ReadersKnown::Yes,
-        }
-    }
-
-    /// Whether only peers can tell what a loss has left, and the disk lists what is in doubt.
-    pub(crate) fn returns_by_peers(&self) -> bool {
-        self.trouble().is_some() && !self.returns.reopening
-    }
-
-    pub(crate) fn has_one_member(&self) -> bool {
-        self.devices.len() == 1
-    }
-
-    /// Whether the seal in a group's view withholds the body that entry `seq` pins.
-    pub(crate) fn is_withheld(&self, group: GroupId, seq: Seq) -> bool {
-        let view = self.connection.peek().view(group);
-        view.and_then(|it| it.core())
-            .is_some_and(|it| it.withholds(seq))
-    }
-
-    /// Whether a member's records may stand in for the texts that the host has not given. After a loss, only
-    /// the host can tell who may have them, until the seal that their return brings about is over.
-    pub(crate) fn shows_records(&self, group: GroupId, member: Did) -> bool {
-        let view = self.connection.peek().view(group);
-        match view.and_then(|it| it.core()?.seal.as_ref()) {
-            Some(seal) => !seal.withholds_all(),
-            None => !self.returns.holds((group, member)) || self.returns_by_peers(),
-        }
-    }
-
-    /// Has the members here report whom a group's seal waits for. They may have finished their
-    /// return before the role that makes them matter was back.
-    pub(crate) fn heed_seal(&mut self, group: GroupId) -> Option<()> {
-        let seal = self.connection.peek().view(group)?.core()?.seal.as_ref()?;
-        for awaited in &seal.awaited {
-            if let Some(device) = self.devices.get(&awaited.did)
-                && (awaited.is_root() || awaited.key.is_none_or(|key| key == device.key.public()))
-            {
-                self.returns.hurry((group, awaited.did));
-            }
-        }
-        Some(())
-    }
-
-    /// A member who is put out of a sealed group will not see it if the seal comes to wait for them.
-    pub(crate) fn report_on_parting(&mut self, group: GroupId, member: Did) {
-        if self.host.epoch > Some(1) && self.readers_known(group, member) != ReadersKnown::Yes {
-            self.returns.hurry((group, member));
-        }
-    }
-
-    /// A seal that lists the loss of a member's ban or the like has the host refuse them. They see neither
+    /// The host refuses a member whom a private group's seal doubts, or whose lost ban it lists. They see neither
     /// that end, nor the seal come to wait for them, so both are asked about.
     pub(crate) fn try_refused_again(&mut self) {
         if self.host.epoch <= Some(1) {
@@ -106,21 +37,12 @@ impl Link {
         for group in self.group_ids() {
             for member in self.seated(group) {
                 let seat = self.seat(group, &member);
-                if seat.is_some_and(|it| it.refused && it.standing == Some(Standing::Active)) {
+                let is_member =
+                    |it: &Seat| it.awaits.is_some() || it.standing == Some(Standing::Active);
+                if seat.is_some_and(|it| it.refused && is_member(it)) {
                     self.ask(group, member);
                     self.returns.hurry((group, member));
                 }
-            }
-        }
-    }
-
-    /// Ends the admission of the members here whom an entry lists as put out or revoked.
-    pub(crate) fn heed_missing(&mut self, group: GroupId, entry: &Entry, epoch: u32) {
-        for (did, key) in entry.lists_as_out() {
-            let device = self.devices.get(&did);
-            if device.is_some_and(|it| key.is_none_or(|key| key == it.key.public())) {
-                let seq = entry.seq;
-                self.shut_out_at(group, did, Place { epoch, seq });
             }
         }
     }
@@ -220,7 +142,7 @@ impl Link {
     }
 }
 
-impl Home {
+impl Returner {
     /// A seal can begin again long after a member's return, when a role that they once held comes back.
     /// One who is out cannot see that, so the host is asked whether it waits for them.
     pub(crate) async fn ask_after_seals(&self) {
@@ -268,8 +190,8 @@ impl Home {
             return Ok(missing.into_iter().collect());
         }
         // No newer epoch can reach the disk between this check and the write.
-        let _saving = self.saving.lock().await;
-        drop(self.link_in(epoch)?);
+        let _saving = self.driver.saving.lock().await;
+        drop(self.link.lock_in(epoch)?);
         self.db
             .write(move |db| closings::recalled(db, group))
             .await?;
@@ -288,16 +210,15 @@ impl Home {
         // view in which to see the seal come to wait for them, so they report without being asked.
         let is_ahead = is_wanted == Some(false)
             && epoch > Some(1)
-            && self.link_in(epoch)?.is_out(group, author);
+            && self.link.lock_in(epoch)?.is_out(group, author);
         if let Some(of) = epoch.filter(|_| is_wanted == Some(true) || is_ahead) {
             if !self.testify(group, of).await? {
                 return Ok(Some(Vec::new()));
             }
-            let mut proofs = self
+            let proofs = self
                 .db
                 .read(move |db| proving::of_promotions(db, pair, epoch))
                 .await?;
-            proofs.retain(|_| self.link.lock().host_ranks());
             if !self.tell_host(pair, epoch, proofs).await? {
                 return Ok(Some(Vec::new()));
             }
@@ -321,26 +242,16 @@ impl Home {
                 return Ok(Some(doubted));
             }
         }
-        self.link_in(epoch)?.note(Note::Reported(group, author));
-        self.unsaved.notify_one();
+        self.link
+            .lock_in(epoch)?
+            .note(Note::Reported(group, author));
+        self.link.unsaved.notify_one();
         Ok(None)
     }
 
     /// A report that names the member's devices, beginning with this one.
     pub(crate) async fn report_of(&self, author: Did, epoch: u32) -> Result<Action, Error> {
-        let known = self
-            .db
-            .read(move |db| members::devices(db, &author))
-            .await?;
-        let keys = known.iter().filter(|it| !it.revoked).map(|it| it.key);
-        let own = self
-            .link
-            .lock()
-            .devices
-            .get(&author)
-            .map(|it| it.key.public());
-        let keys = own.into_iter().chain(keys.filter(|it| Some(*it) != own));
-        let devices = keys.take(limits::REPORTED_DEVICES).collect();
+        let devices = self.unrevoked_devices(author).await?;
         Ok(Action::Report { epoch, devices })
     }
 
@@ -381,11 +292,11 @@ impl Home {
     ) -> Result<Vec<EditId>, Error> {
         let (deadline, mut is_first) = (Instant::now() + PATIENCE, true);
         loop {
-            let settled = self.settled.notified();
+            let settled = self.link.settled.notified();
             let pending = self.db.read(move |db| pending_closings(db, pair)).await?;
             let mut open = Vec::new();
             {
-                let mut link = self.link_in(epoch)?;
+                let mut link = self.link.lock_in(epoch)?;
                 for (stored, returns) in pending {
                     if is_first && !returns {
                         link.send_ahead(&stored)?;
@@ -431,15 +342,15 @@ impl Home {
         actions: Vec<Telling>,
     ) -> Result<bool, Error> {
         let sent: Vec<_> = {
-            let mut link = self.link_in(epoch)?;
+            let mut link = self.link.lock_in(epoch)?;
             let each = actions
                 .into_iter()
                 .map(|it| link.send_unkept(pair, root, it));
             each.collect::<Result<_, _>>()?
         };
         let is_over = |link: &mut Link| sent.iter().all(|id| link.has_answered(id)).then_some(());
-        self.until(Instant::now() + PATIENCE, is_over).await;
-        let mut link = self.link_in(epoch)?;
+        self.link.until(Instant::now() + PATIENCE, is_over).await;
+        let mut link = self.link.lock_in(epoch)?;
         let is_open =
             |id: &&EditId| link.errands.unanswered.contains(id) || link.retry(id).is_some();
         let open = Vec::from_iter(sent.iter().filter(is_open).copied());

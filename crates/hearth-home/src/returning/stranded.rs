@@ -2,7 +2,7 @@
 //!
 //! An edit that only follows such an edit, by its `after`, is unchained from it. One that names a
 //! lost edit cannot be decided without it. After a while it is *stranded*: it leaves the outbox and is
-//! shown as lost, but is still sent again if that edit returns. [`Waits`](super::waits) decides all
+//! shown as lost, but is still sent again if that edit returns. [`Waits`](crate::link::waits) decides all
 //! that, and this is its disk and its host.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -13,11 +13,11 @@ use hearth_core::{Action, EditId, Grounds, Verdict, limits};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::waits::{Awaited, Facts, Local};
+use super::Returner;
 use super::{Pair, Parcel};
 use crate::Error;
-use crate::connection::{Link, Note};
-use crate::home::Home;
+use crate::link::waits::{Awaited, Facts, Local};
+use crate::link::{Link, Note};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{attestations, closings, returning};
 
@@ -25,13 +25,6 @@ use crate::store::{attestations, closings, returning};
 const PAUSE: Duration = Duration::from_secs(1);
 
 impl Link {
-    /// Tells the waits of a withdrawal that is being sent.
-    pub(crate) fn note_withdrawal(&mut self, stored: &Stored) {
-        if let Action::Retract { post: edit } | Action::Abandon { edit } = stored.edit.action {
-            self.waits.withdraw(stored.id(), edit);
-        }
-    }
-
     /// What unchains an edit, if this server's key signed it or its own device has signed that.
     fn unchaining(&self, stored: &Stored) -> Option<Grounds> {
         let device = self.devices.get(&stored.author)?;
@@ -139,11 +132,11 @@ fn facts_of(db: &Connection, stored: &Stored) -> Result<Facts, Error> {
     })
 }
 
-impl Home {
+impl Returner {
     /// Attends to the edits that wait, for ever.
     pub(crate) async fn keep_reviewing_waits(self: Arc<Self>) {
         loop {
-            let changed = self.changed.notified();
+            let changed = self.link.changed.notified();
             let (due, epoch) = {
                 let mut link = self.link.lock();
                 let look = link
@@ -166,14 +159,14 @@ impl Home {
         self.review_waits(epoch).await?;
         self.send_woken(epoch).await?;
         let asked = {
-            let mut link = self.link_in(epoch)?;
+            let mut link = self.link.lock_in(epoch)?;
             let asked = link.waits.poll(Instant::now());
             link.stop_parked();
             asked
         };
         for (pair, ids) in asked {
             let (found, is_shut_out) = self.verdicts(pair, ids.clone()).await;
-            let (mut link, now) = (self.link_in(epoch)?, Instant::now());
+            let (mut link, now) = (self.link.lock_in(epoch)?, Instant::now());
             for (id, verdict) in found {
                 let saved = verdict.map(|it| matches!(it, Verdict::Saved(_)));
                 link.waits.polled(now, pair.0, id, saved);
@@ -221,7 +214,11 @@ impl Home {
     }
 
     async fn review_waits(&self, epoch: Option<u32>) -> Result<(), Error> {
-        let ids = self.link_in(epoch)?.waits.take_unreviewed(Instant::now());
+        let ids = self
+            .link
+            .lock_in(epoch)?
+            .waits
+            .take_unreviewed(Instant::now());
         if ids.is_empty() {
             return Ok(());
         }
@@ -236,7 +233,7 @@ impl Home {
         // Where something is lost, one call says which edits of a long chain need it.
         let mut named = BTreeMap::<Pair, BTreeSet<EditId>>::new();
         {
-            let link = self.link_in(epoch)?;
+            let link = self.link.lock_in(epoch)?;
             for (facts, _, stored) in &mut waiting {
                 let device = link.devices.get(&stored.author);
                 facts.can_unchain = stored.unchaining.is_some()
@@ -254,7 +251,7 @@ impl Home {
             let found = self.verdicts(pair, ids).await.0.into_iter();
             missing.extend(found.filter_map(|(id, verdict)| verdict.is_none().then_some(id)));
         }
-        let (mut link, now) = (self.link_in(epoch)?, Instant::now());
+        let (mut link, now) = (self.link.lock_in(epoch)?, Instant::now());
         for (facts, restates, _) in &waiting {
             unstored.remove(&facts.id);
             link.waits.review(now, facts, &missing);
@@ -267,9 +264,9 @@ impl Home {
     }
 
     async fn send_woken(&self, epoch: Option<u32>) -> Result<(), Error> {
-        let sent = self.link_in(epoch)?.waits.take_woken();
-        self.unsaved.notify_one();
-        self.changed.notify_waiters();
+        let sent = self.link.lock_in(epoch)?.waits.take_woken();
+        self.link.unsaved.notify_one();
+        self.link.changed.notify_waiters();
         if sent.is_empty() {
             return Ok(());
         }
@@ -281,7 +278,7 @@ impl Home {
             };
             sent.iter().map(load).collect::<Result<Vec<_>, Error>>()
         });
-        let (loaded, mut link) = (loaded.await, self.link_in(epoch)?);
+        let (loaded, mut link) = (loaded.await, self.link.lock_in(epoch)?);
         for (parcel, is_wanted, unchains) in loaded.into_iter().flatten() {
             let Parcel {
                 stored,

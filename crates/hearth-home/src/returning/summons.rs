@@ -10,16 +10,16 @@ use hearth_core::Device;
 use hearth_core::wire::call::ListGroups;
 use tokio::time::{Instant, sleep};
 
+use super::Returner;
 use super::attesting::PAUSE;
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 use crate::store::members;
 
 /// The longest pause between two questions. A new connection or epoch begins with [`PAUSE`].
 const LONGEST_PAUSE: Duration = Duration::from_secs(1800);
 
-impl Home {
+impl Returner {
     /// Asks a host that has had a loss which seals wait for the devices here, ever more rarely, for ever.
     pub(crate) async fn keep_heeding_summons(self: Arc<Self>) {
         let mut since = Instant::now();
@@ -29,15 +29,19 @@ impl Home {
             let is_new = |link: &mut Link| {
                 (link.trouble().is_some() || link.host.epoch != epoch).then_some(())
             };
-            if self.until(Instant::now() + pause, is_new).await.is_some() {
+            if self
+                .link
+                .until(Instant::now() + pause, is_new)
+                .await
+                .is_some()
+            {
                 sleep(PAUSE).await;
                 since = Instant::now();
                 continue;
             }
             let devices = {
                 let link = self.link.lock();
-                // An older host would list all of a member's groups.
-                let may_ask = epoch > Some(1) && !link.host.ignores_sight;
+                let may_ask = epoch > Some(1);
                 Vec::from_iter(link.devices.values().filter(|_| may_ask).cloned())
             };
             for device in devices {
@@ -64,13 +68,13 @@ impl Home {
                 awaiting: true,
                 ..ListGroups::default()
             };
-            let found = self.call(&asker, question).await;
+            let found = self.link.call(&asker, question).await;
             for it in found
                 .map_err(|it| Error::Unavailable(it.to_string()))?
                 .groups
             {
                 self.link.lock().returns.hurry((it.group, did));
-                self.changed.notify_waiters();
+                self.link.changed.notify_waiters();
             }
         }
         Ok(())

@@ -12,62 +12,27 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::Applied;
-use hearth_client::home::WITNESSES;
 use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{GetAttestations, GetLog, Log};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
-    Action, Attestation, Blob, Device, EditId, Effect, Entry, Grounds, GroupId, Reason, Run, Seq,
-    Signed, Verdict, limits,
+    Action, Attestation, Blob, Device, EditId, Grounds, GroupId, Reason, Run, Seq, Signed, Verdict,
+    limits,
 };
 use tokio::time::{Instant, sleep};
 
+use super::Returner;
 use crate::Error;
-use crate::connection::{Link, Note};
-use crate::home::Home;
+use crate::link::Link;
 use crate::store::returning;
 use crate::store::witnessed::{self, Testimony};
 
-/// How many retractions of one group wait for their runs to be fetched.
-const UNFETCHED: usize = 10_000;
 /// Entries that are no further apart than this are fetched in one call.
 const GAP: Seq = 16;
 /// How often there is a look for something to do.
 const PERIOD: Duration = Duration::from_millis(500);
 /// The pause before a group is tried again.
 const PAUSE: Backoff = Backoff::new(500, 30_000);
-
-/// For each group, the entries whose runs are to be fetched.
-pub(crate) type Unfetched = BTreeMap<GroupId, BTreeSet<Seq>>;
-
-impl Link {
-    /// Notes the retractions and hand-overs among `entries`, if this server is to witness them.
-    pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
-        // A resident's own counts too, since another device may have made it, or they may be removed.
-        let wanted = entries.iter().map(|it| &it.entry);
-        let is_wanted =
-            |it: &&Entry| matches!(it.effect, Effect::Retract { .. } | Effect::Owner { .. });
-        let seqs = Vec::from_iter(wanted.filter(is_wanted).map(|it| it.seq));
-        seqs.first()?;
-        let active = self.connection.peek().view(group)?.core()?.active;
-        let is_drawn = rand::random_range(0..active.max(1)) < WITNESSES;
-        if self.is_home_of_owner(group) != Some(false) || is_drawn {
-            self.take_to_witness(group, seqs);
-        }
-        Some(())
-    }
-
-    /// Has the runs of these retractions fetched, if anyone here is in their group.
-    pub(crate) fn take_to_witness(&mut self, group: GroupId, mut seqs: Vec<Seq>) {
-        if !seqs.is_empty() && self.member_in(group).is_some() {
-            let waiting = self.unfetched.entry(group).or_default();
-            seqs.truncate(UNFETCHED.saturating_sub(waiting.len()));
-            waiting.extend(&seqs);
-            self.note(Note::ToWitness(group, seqs));
-        }
-    }
-}
 
 /// An edit that a witness may bring back.
 #[derive(Clone, Copy)]
@@ -231,7 +196,7 @@ impl Renewal {
     }
 }
 
-impl Home {
+impl Returner {
     /// Fetches the runs of retractions, and carries back those that the host has lost, for ever.
     pub(crate) async fn keep_witnessing(self: Arc<Self>) {
         let mut rests = HashMap::<(GroupId, u32), (u32, Instant)>::new();
@@ -244,7 +209,7 @@ impl Home {
                 (BTreeSet::from_iter(link.unfetched.keys().copied()), epoch)
             };
             let Some(epoch) = epoch else { continue };
-            self.find_owners().await;
+            self.members.find_owners().await;
             if epoch > 1 {
                 let doubted = self.db.read(move |db| witnessed::groups_before(db, epoch));
                 groups.extend(doubted.await.unwrap_or_default());
@@ -341,7 +306,7 @@ impl Home {
                 limit: Some((last - first + 1) as u32),
                 evidence: true,
             };
-            let log = self.call(&device, question).await;
+            let log = self.link.call(&device, question).await;
             let log = log.map_err(|problem| Error::Unavailable(problem.to_string()))?;
             let reached = match &log.frame {
                 Some(frame) => frame.header.unverified()?.last.max(first),
@@ -399,7 +364,7 @@ impl Home {
                 ids: ids.to_vec(),
                 closings_after,
             };
-            let found = self.call(device, question).await;
+            let found = self.link.call(device, question).await;
             let found = found.map_err(|problem| Error::Unavailable(problem.to_string()))?;
             // A stale server's verdicts are true, but it may lack some.
             let serial = self.link.lock().host.serial;
@@ -452,7 +417,7 @@ impl Home {
                 ids: ids.to_vec(),
                 closings_after: Seq::from(u32::MAX),
             };
-            match self.call(&device, question).await {
+            match self.link.call(&device, question).await {
                 Ok(found) if !found.stale => {
                     verdicts.extend(found.verdicts.iter().map(|it| (it.id, it.verdict)));
                 }
@@ -473,15 +438,9 @@ impl Home {
             if self.link.lock().returns.reopening || self.db.read(returns).await? {
                 continue;
             }
-            let mut open = Vec::new();
-            for edit in &edits {
-                let post = edit.post.filter(|_| !is_saved(&verdicts, &edit.id));
-                match post {
-                    Some(post) if self.hide_in_place_of(group, edit.id, post).await? => {}
-                    _ => open.push(*edit),
-                }
-            }
-            let mut link = self.link_in(Some(epoch))?;
+            let mut link = self.link.lock_in(Some(epoch))?;
+            let mut open = edits.clone();
+            open.retain(|it| it.post.is_none() || !link.returns.carried.is_disowned(group, it.id));
             if link.carry_witnessed(run, &open, testimony, &verdicts)? {
                 settled.push(edits[0].id);
             }

@@ -7,7 +7,8 @@
 //! With a rollback journal any other program's read would hold up every commit. So the connection
 //! keeps the file locked for as long as it is open.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use rusqlite::Connection;
@@ -15,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::committing::{commit_counted, roll_back};
 use super::journal::{self, Journal};
-use super::{ballast, schema, slots};
+use super::{ballast, copies, schema, slots};
 use crate::Error;
 
 const QUEUED_JOBS: usize = 1024;
@@ -39,7 +40,11 @@ enum Job {
     Urgent(Write),
     /// The same, with only those of the pages that are for views.
     Shown(Write),
+    Copy(Copy),
 }
+
+/// Where to copy the database, and whom to tell.
+type Copy = (PathBuf, oneshot::Sender<Result<(), Error>>);
 
 /// A handle on the database. Its thread ends with the last handle.
 #[derive(Clone)]
@@ -59,20 +64,27 @@ impl Database {
         db.execute_batch(super::searching::WATCH)?;
         db.execute_batch(super::web::PASSING)?;
         db.execute_batch(journal::WATCH)?;
-        let mut writer = Writer {
-            db,
-            journal: Journal::of(path),
-            replies: Vec::new(),
-            changes_before: 0,
-            lacks_ballast: false,
-            owes_wipe: false,
+        let (journal, (jobs, queue)) = (Journal::of(path), mpsc::channel(QUEUED_JOBS));
+        let (started, is_started) = std::sync::mpsc::channel::<()>();
+        let run = move || {
+            let mut writer = Writer {
+                db: db.into(),
+                journal,
+                replies: Vec::new(),
+                copies: Vec::new(),
+                changes_before: 0,
+                lacks_ballast: false,
+                owes_wipe: false,
+            };
+            writer.tend_journal();
+            writer.lacks_ballast = ballast::restore(&writer.db).is_err();
+            drop(started);
+            writer.serve(queue);
         };
-        writer.tend_journal();
-        writer.lacks_ballast = ballast::restore(&writer.db).is_err();
-        let (jobs, queue) = mpsc::channel(QUEUED_JOBS);
         std::thread::Builder::new()
             .name("database".into())
-            .spawn(move || writer.serve(queue))?;
+            .spawn(run)?;
+        is_started.recv().ok();
         Ok(Self { jobs })
     }
 
@@ -92,6 +104,12 @@ impl Database {
         let (reply, result) = oneshot::channel();
         let job = Job::Read(Box::new(move |db| drop(reply.send(read(db)))));
         self.run(job, result).await
+    }
+
+    /// Copies the database to `path`, while reads and writes go on. The copy has all that is committed by its end.
+    pub(crate) async fn copy_to(&self, path: PathBuf) -> Result<(), Error> {
+        let (reply, result) = oneshot::channel();
+        self.run(Job::Copy((path, reply)), result).await
     }
 
     /// Finishes what is queued, and does nothing from then on. The process can then end with no
@@ -184,8 +202,11 @@ fn connect(path: &Path) -> Result<(Connection, u32), Error> {
 
 /// What the database's thread owns.
 struct Writer {
-    db: Connection,
+    /// It is shared with a copy that is under way.
+    db: Rc<Connection>,
     journal: Journal,
+    /// The copies that have yet to begin.
+    copies: Vec<Copy>,
     /// Those who wait for the open transaction.
     replies: Vec<Reply>,
     /// How many rows the connection had changed when that began.
@@ -200,28 +221,40 @@ impl Writer {
     fn serve(mut self, mut queue: mpsc::Receiver<Job>) {
         let mut jobs = Vec::new();
         while queue.blocking_recv_many(&mut jobs, QUEUED_JOBS) > 0 {
-            let mut reads = Vec::new();
-            for job in jobs.drain(..) {
-                match job {
-                    Job::Read(read) => reads.push(read),
-                    Job::Write(write) if self.lacks_ballast => self.write_sparingly(write),
-                    Job::Write(write) => self.write(write),
-                    Job::Shown(write) => self.write_in_reserve(write, ballast::release_for_views),
-                    Job::Urgent(write) => self.write_in_reserve(write, ballast::release),
-                }
+            self.run_all(&mut jobs);
+            while let Some((path, reply)) = self.copies.pop() {
+                let copied = copies::make(&self.db.clone(), path, || {
+                    jobs.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(QUEUED_JOBS));
+                    self.run_all(&mut jobs);
+                });
+                drop(reply.send(copied));
             }
-            if self.finish(Ok(())) && ballast::lack(&self.db).is_ok_and(|rows| rows > 0) {
-                self.lacks_ballast = ballast::restore(&self.db).is_err();
+        }
+    }
+
+    fn run_all(&mut self, jobs: &mut Vec<Job>) {
+        let mut reads = Vec::new();
+        for job in jobs.drain(..) {
+            match job {
+                Job::Read(read) => reads.push(read),
+                Job::Copy(copy) => self.copies.push(copy),
+                Job::Write(write) if self.lacks_ballast => self.write_sparingly(write),
+                Job::Write(write) => self.write(write),
+                Job::Shown(write) => self.write_in_reserve(write, ballast::release_for_views),
+                Job::Urgent(write) => self.write_in_reserve(write, ballast::release),
             }
-            if self.owes_wipe {
-                self.tend_journal();
-            }
-            // Outside a transaction, each statement would lock the file and look for a journal.
-            let begun = !reads.is_empty() && self.db.execute_batch("BEGIN").is_ok();
-            reads.into_iter().for_each(|read| read(&self.db));
-            if begun && let Err(error) = commit(&self.db) {
-                tracing::error!("{error}");
-            }
+        }
+        if self.finish(Ok(())) && ballast::lack(&self.db).is_ok_and(|rows| rows > 0) {
+            self.lacks_ballast = ballast::restore(&self.db).is_err();
+        }
+        if self.owes_wipe {
+            self.tend_journal();
+        }
+        // Outside a transaction, each statement would lock the file and look for a journal.
+        let begun = !reads.is_empty() && self.db.execute_batch("BEGIN").is_ok();
+        reads.into_iter().for_each(|read| read(&self.db));
+        if begun && let Err(error) = commit(&self.db) {
+            tracing::error!("{error}");
         }
     }
 

@@ -1,4 +1,4 @@
-//! The groups that members have [forgotten](crate::home::Home::forget_group).
+//! The groups that members have [forgotten](crate::views::Views::forget_group).
 
 use hearth_core::{Did, EditId, GroupId};
 use rusqlite::Connection;

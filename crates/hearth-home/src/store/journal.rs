@@ -44,6 +44,13 @@ pub(super) fn take_request(db: &Connection) -> Result<bool, Error> {
     Ok(execute(db, "DELETE FROM erasing WHERE now", [])? > 0)
 }
 
+/// Where SQLite keeps a database's journal.
+pub(super) fn path_of(database: &Path) -> PathBuf {
+    let mut path = database.as_os_str().to_owned();
+    path.push("-journal");
+    path.into()
+}
+
 pub(super) struct Journal {
     database: PathBuf,
     path: PathBuf,
@@ -56,11 +63,9 @@ pub(super) struct Journal {
 impl Journal {
     /// A crash may have come between a commit and its wipe, so it begins tainted.
     pub(super) fn of(database: &Path) -> Self {
-        let mut path = database.as_os_str().to_owned();
-        path.push("-journal");
         Self {
             database: database.into(),
-            path: path.into(),
+            path: path_of(database),
             file: None,
             is_tainted: true,
         }
@@ -98,7 +103,7 @@ impl Journal {
     clippy::indexing_slicing,
     reason = "no chunk is longer than the buffers"
 )]
-fn wipe(file: &File, length: u64) -> io::Result<()> {
+pub(super) fn wipe(file: &File, length: u64) -> io::Result<()> {
     let mut buffer = vec![0; CHUNK_BYTES];
     for at in (0..length).step_by(CHUNK_BYTES) {
         let (found, zeros) = (

@@ -10,7 +10,7 @@ use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Reason, Record};
 use rusqlite::Connection;
 
-use super::{closings, execute, resends, retractions, rows, slots};
+use super::{closings, execute, resends, restored, retractions, rows, slots};
 use crate::Error;
 
 /// Run at every start. The view `retracted` has the tombstones that are not void.
@@ -70,6 +70,7 @@ pub(super) fn get_as_filed(
                WHERE post = ? AND owner = ? AND grp = ? AND cid = ?";
     let (post, owner, group) = key(group, &at.uri);
     let mut found = rows(db, sql, (post, owner, group, at.cid.0.0), |row| {
+        restored::ensure_checked(db, GroupId(group), &at.uri)?;
         Ok(Body {
             uri: at.uri,
             bytes: row.get::<_, Vec<u8>>(0)?.into(),
@@ -91,6 +92,9 @@ pub(crate) fn get_shown(
     group: GroupId,
     at: &BodyRef,
 ) -> Result<Option<Body>, Error> {
+    if restored::is_unchecked(db, group, &at.uri)? {
+        return Ok(None);
+    }
     let is_withheld = closings::withhold(db, group)? || super::unmet::withholds(db, &at.uri)?;
     Ok(get(db, group, at)?.filter(|_| !is_withheld))
 }

@@ -115,6 +115,7 @@ fn first(
     );
     let mut found = rows(db, &sql, (owner.as_str(), edit.map(|it| it.0)), |row| {
         let (owner, post) = (*owner, EditId(row.get(3)?));
+        super::restored::ensure_checked(db, GroupId(row.get(0)?), &PostUri { owner, post })?;
         Ok(Recovered {
             group: GroupId(row.get(0)?),
             edit: EditId(row.get(1)?),

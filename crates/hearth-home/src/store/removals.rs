@@ -21,6 +21,7 @@ const OF_MEMBERS: [(&str, &[&str]); 4] = [
         &[
             "app_tokens",
             "blocks",
+            "catching_up",
             "devices",
             "memberships",
             "notified",
@@ -29,6 +30,7 @@ const OF_MEMBERS: [(&str, &[&str]); 4] = [
             "peers",
             "read_marks",
             "read_replies",
+            "restored_posts",
             "sessions",
         ],
     ),
@@ -61,6 +63,8 @@ pub(super) fn undo(db: &Connection, member: &Did) -> Result<(), Error> {
 /// Has each sign-up that failed or was cut short give back its place and its invite. None may be under way.
 pub(crate) fn drop_unfinished(db: &Connection) -> Result<(), Error> {
     let sql = "DELETE FROM sign_ups WHERE NOT removed AND member NOT IN (SELECT did FROM members)";
+    execute(db, sql, [])?;
+    let sql = "DELETE FROM catching_up WHERE member NOT IN (SELECT did FROM members)";
     execute(db, sql, []).map(drop)
 }
 

@@ -34,6 +34,11 @@ impl Room {
         self.stored + self.views * VIEW_BYTES
     }
 
+    /// Whether one more group would fit.
+    pub(crate) fn takes_a_view(&self) -> bool {
+        self.used() + VIEW_BYTES <= self.limit
+    }
+
     /// How many views fit beside their edits and records.
     pub(crate) fn most_views(&self) -> usize {
         (self.limit.saturating_sub(self.stored) / VIEW_BYTES) as usize

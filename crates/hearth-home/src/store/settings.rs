@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_client::{GRACE_MS, Grace, Network, Vetting, now_ms};
-use hearth_core::Did;
+use hearth_core::{Action, Did};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,6 @@ pub(crate) struct Host {
     pub(crate) provisional: Option<Provisional>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
-    /// Whether their rules were, at the last greeting, too old for a change that says what its author saw.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) ignores_sight: bool,
     /// What their greetings are checked against.
     #[serde(default)]
     pub(crate) vetting: Vetting,
@@ -110,6 +107,23 @@ pub(crate) fn host(db: &Connection) -> Result<Host, Error> {
 pub(crate) fn set_host(db: &Connection, host: &Host) -> Result<(), Error> {
     let value = serde_json::to_string(host).expect("plain data");
     execute(db, "REPLACE INTO settings VALUES ('host', ?)", [value]).map(drop)
+}
+
+/// The root key's word for some of a member's devices that was last stored.
+pub(crate) fn vouch(db: &Connection, member: Did) -> Result<Option<Action>, Error> {
+    let sql = "SELECT value FROM settings WHERE name = 'vouch of ' || ?";
+    let mut found = rows(db, sql, [member.as_str()], |row| {
+        serde_json::from_str(&row.get::<_, String>(0)?).map_err(damaged)
+    })?;
+    Ok(found.pop())
+}
+
+/// Remembers that word.
+#[expect(clippy::expect_used, reason = "plain data always encodes")]
+pub(crate) fn set_vouch(db: &Connection, member: Did, vouch: &Action) -> Result<(), Error> {
+    let value = serde_json::to_string(vouch).expect("plain data");
+    let sql = "REPLACE INTO settings VALUES ('vouch of ' || ?, ?)";
+    execute(db, sql, [member.as_str(), &value]).map(drop)
 }
 
 /// Remembers that a member has been shown their recovery phrase.

@@ -8,7 +8,7 @@ use super::{did, execute, rows};
 use crate::Error;
 use crate::api::SignUpTerms;
 
-/// Sign-ups in any hour, to all groups together.
+/// Sign-ups in any hour, to all groups together, unless the operator says otherwise.
 const HOURLY: u32 = 300;
 const HOUR_MS: u64 = 3_600_000;
 
@@ -47,6 +47,37 @@ pub(crate) fn set_terms(db: &Connection, terms: &SignUpTerms) -> Result<(), Erro
     execute(db, "REPLACE INTO sign_up_terms VALUES (?, ?, ?, ?)", row).map(drop)
 }
 
+/// How many may sign up in any hour.
+pub(crate) fn hourly(db: &Connection) -> Result<u32, Error> {
+    let sql = "SELECT CAST(value AS INTEGER) FROM settings WHERE name = 'sign-ups an hour'";
+    Ok(rows(db, sql, [], |row| Ok(row.get(0)?))?
+        .pop()
+        .unwrap_or(HOURLY))
+}
+
+pub(crate) fn set_hourly(db: &Connection, hourly: u32) -> Result<(), Error> {
+    execute(
+        db,
+        "REPLACE INTO settings VALUES ('sign-ups an hour', ?)",
+        [hourly],
+    )
+    .map(drop)
+}
+
+/// Fails unless the operator's limits allow one more sign-up.
+fn ensure_room(db: &Connection, group: GroupId, now_ms: u64) -> Result<(), Error> {
+    let sql = "SELECT count(*) FROM sign_ups WHERE time_ms BETWEEN ?1 - ?2 AND ?1";
+    let lately: u32 = db.query_row(sql, (now_ms, HOUR_MS), |row| row.get(0))?;
+    let why = if terms(db, group)?.is_none_or(|it| it.signed_up >= it.people) {
+        "This server has no room for more people. Tell whoever invited you."
+    } else if lately >= hourly(db)? {
+        "Too many people have signed up here in the last hour. Try again later."
+    } else {
+        return Ok(());
+    };
+    Err(Error::Forbidden(why.into()))
+}
+
 /// How many uses an invite has left, if the limits allow one more sign-up. The group counts only joins
 /// that are saved, so those that are on their way are counted here.
 pub(crate) fn vacancy(
@@ -55,22 +86,14 @@ pub(crate) fn vacancy(
     invite: &Invite,
     now_ms: u64,
 ) -> Result<u32, Error> {
-    let sql = "SELECT (SELECT min(uses_left) FROM sign_ups WHERE invite = ?),
-                      (SELECT count(*) FROM sign_ups WHERE time_ms BETWEEN ?2 - ?3 AND ?2)";
-    let both = |row: &rusqlite::Row| row.try_into();
-    let (left, lately): (Option<u32>, u32) =
-        db.query_row(sql, (invite.id.0, now_ms, HOUR_MS), both)?;
-    let left = left.unwrap_or(u32::MAX).min(invite.uses);
-    let why = if left == 0 {
-        "This invite is used up. Ask for a new one."
-    } else if terms(db, group)?.is_none_or(|it| it.signed_up >= it.people) {
-        "This server has no room for more people. Tell whoever invited you."
-    } else if lately >= HOURLY {
-        "Too many people have signed up here in the last hour. Try again later."
-    } else {
-        return Ok(left);
-    };
-    Err(Error::Forbidden(why.into()))
+    let sql = "SELECT min(uses_left) FROM sign_ups WHERE invite = ?";
+    let left: Option<u32> = db.query_row(sql, [invite.id.0], |row| row.get(0))?;
+    match left.unwrap_or(u32::MAX).min(invite.uses) {
+        0 => Err(Error::Forbidden(
+            "This invite is used up. Ask for a new one.".into(),
+        )),
+        left => ensure_room(db, group, now_ms).map(|()| left),
+    }
 }
 
 /// Gives a newcomer one of the vacancies.
@@ -84,6 +107,31 @@ pub(crate) fn add(
     let left = vacancy(db, group, invite, now_ms)? - 1;
     let row = (member.as_str(), group.0, invite.id.0, left, now_ms);
     execute(db, "INSERT INTO sign_ups VALUES (?, ?, ?, ?, ?, 0, 0)", row).map(drop)
+}
+
+/// Fails unless someone who is in the group already has a place here, or can have one.
+pub(crate) fn place_for(
+    db: &Connection,
+    member: &Did,
+    group: GroupId,
+    now_ms: u64,
+) -> Result<(), Error> {
+    match has_signed_up(db, member)? {
+        true => Ok(()),
+        false => ensure_room(db, group, now_ms),
+    }
+}
+
+/// Gives them that place. They use no invite.
+pub(crate) fn add_uninvited(
+    db: &Connection,
+    member: &Did,
+    group: GroupId,
+    now_ms: u64,
+) -> Result<(), Error> {
+    place_for(db, member, group, now_ms)?;
+    let sql = "INSERT OR IGNORE INTO sign_ups VALUES (?, ?, x'', 0, ?, 0, 0)";
+    execute(db, sql, (member.as_str(), group.0, now_ms)).map(drop)
 }
 
 /// Those who have signed up with an invite.

@@ -9,7 +9,7 @@ use hearth_core::{Action, EditId, PublicKey};
 use rusqlite::Connection;
 
 use super::edits::{self, Fate, Stored};
-use super::{members, records, returning};
+use super::{members, records, restored, returning};
 use crate::Error;
 
 /// The retractions for which an edit lacks its text, unless one of them is as good as the edit itself.
@@ -37,8 +37,19 @@ fn erasers(db: &Connection, text: &Stored) -> Result<Vec<Stored>, Error> {
     Ok(all)
 }
 
+/// Whether an edit's text is from a backup, and is [held back](restored).
+fn is_unchecked(db: &Connection, text: &Stored) -> Result<bool, Error> {
+    match text.uri().zip(text.edit.action.content()) {
+        Some((uri, _)) => restored::is_unchecked(db, text.group, &uri),
+        None => Ok(false),
+    }
+}
+
 /// Whether an edit must not be sent now. One that returns after a loss has had its verdict.
 pub(super) fn waits(db: &Connection, text: &Stored) -> Result<bool, Error> {
+    if is_unchecked(db, text)? {
+        return Ok(true);
+    }
     let is_decided = |it: &Stored| matches!(it.fate, Fate::Decided(_));
     Ok(text.fate == Fate::Pending
         && !erasers(db, text)?.is_empty()
@@ -65,7 +76,7 @@ pub(crate) fn waits_in_vain(
     text: &Stored,
     revoking: Option<PublicKey>,
 ) -> Result<bool, Error> {
-    if !text.is_textless {
+    if !text.is_textless || is_unchecked(db, text)? {
         return Ok(false);
     }
     for it in erasers(db, text)? {

@@ -8,12 +8,12 @@ use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{BodyRef, GetParts, Part};
 use hearth_core::{Attachment, Blob, Cid, GroupId, PageKey, PostAt, PostUri, Record};
 
+use super::Views;
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
 use crate::api::{AsOf, Fetched, File, GetAttachment};
-use crate::connection::Link;
-use crate::following::{Download, Parts};
-use crate::home::Home;
+use crate::link::Link;
+use crate::link::{Download, Parts};
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::{records, recovered};
@@ -32,7 +32,7 @@ const OWNER_SILENCE: Duration = Duration::from_secs(30);
 /// The host answers a repeated miss from memory for a moment.
 const MISS_STAY: Duration = Duration::from_millis(300);
 
-impl Home {
+impl Views {
     pub(crate) async fn attachment(
         &self,
         member: &Member,
@@ -103,7 +103,7 @@ impl Home {
             keep(&mut link, Download::Whole(bytes.clone()))?;
             visit.view(&mut link)?.1
         };
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         let file = whole(attachment, bytes);
         Ok(Fetched { file, as_of })
     }
@@ -190,7 +190,7 @@ impl Home {
                 .posts(group, at.channel, Some(at.index + 1), 1);
             window?.settled.then_some(())
         };
-        self.until(self.fetch_deadline(visit), settled).await;
+        self.link.until(self.fetch_deadline(visit), settled).await;
         let (post, body) = current(visit, &mut self.link.lock(), at, uri)?;
         let get = match uri.owner == visit.member.did {
             true => records::get,
@@ -225,7 +225,9 @@ impl Home {
         while !all.parts.is_empty() {
             let parts = Vec::from_iter(all.parts.iter().take(portion.size()).copied());
             let (count, asked) = (parts.len(), Instant::now());
-            let reply = self.call_within(PATIENCE, &member.device, GetParts { parts, ..all });
+            let reply = self
+                .link
+                .call_within(PATIENCE, &member.device, GetParts { parts, ..all });
             let reply = reply.await.map_err(|problem| {
                 Error::Unavailable(format!(
                     "the attachment cannot be fetched now: {}",

@@ -271,6 +271,7 @@ pub(crate) fn deed(view: &View, entry: &Entry, before: Option<&Effect>) -> Strin
         } => match **step {
             SealStep::Waits { .. } => "sealed the group, since its host lost data",
             SealStep::Reported { .. } => "reported that their lost edits are back",
+            SealStep::Vouched { .. } => "vouched for their devices",
             SealStep::Claimed { .. } => "said that a lost edit of theirs is not back",
             SealStep::Met { .. } => "found that something which the seal waited for is back",
             SealStep::Ended { .. } => "ended the seal",

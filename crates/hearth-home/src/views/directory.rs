@@ -2,9 +2,9 @@
 
 use hearth_core::{MemberNo, text};
 
+use super::Views;
 use crate::Error;
 use crate::api::{AsOf, FindMembers, ListMembers, MemberInfo, Members, PAGE_ITEMS};
-use crate::home::Home;
 use crate::members::Member;
 
 /// The fewest of a DID's last letters that find its member. They are shown beside each name.
@@ -68,7 +68,7 @@ impl Listed {
     }
 }
 
-impl Home {
+impl Views {
     /// It fails unless every member's row can be had.
     pub(crate) async fn directory(&self, member: &Member, group: &str) -> Result<Directory, Error> {
         let (mut rows, mut is_stale) = (Vec::new(), false);

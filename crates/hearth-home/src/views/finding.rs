@@ -6,16 +6,16 @@ use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::Groups;
 use tokio::time::Instant;
 
+use super::Views;
 use super::{CONFIRM_PATIENCE, OFFLINE_PATIENCE};
 use crate::Error;
 use crate::api::FindGroups;
-use crate::home::Home;
 use crate::members::Member;
 
 /// Calls to the host for one reply. Each looks at only some of its groups.
 const CALLS: usize = 20;
 
-impl Home {
+impl Views {
     pub(crate) async fn find_groups(
         &self,
         member: &Member,
@@ -25,7 +25,7 @@ impl Home {
         for _ in 0..CALLS {
             asked.limit = Some(limit.saturating_sub(found.groups.len() as u32));
             self.await_connection().await;
-            let reply = self.call(&member.device, asked.clone()).await;
+            let reply = self.link.call(&member.device, asked.clone()).await;
             let reply = reply.map_err(|problem| match problem.error {
                 ProblemCode::InvalidRequest => Error::Invalid(problem.message),
                 _ => Error::Unavailable(format!(
@@ -52,6 +52,9 @@ impl Home {
         };
         let patience = CONFIRM_PATIENCE.saturating_sub(offline_for);
         let deadline = Instant::now() + patience.max(OFFLINE_PATIENCE);
-        (self.until(deadline, |link| link.trouble().is_none().then_some(()))).await;
+        (self
+            .link
+            .until(deadline, |link| link.trouble().is_none().then_some(())))
+        .await;
     }
 }

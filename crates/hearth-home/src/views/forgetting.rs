@@ -10,19 +10,19 @@ use hearth_core::wire::ProblemCode;
 use hearth_core::{Did, EditId, GroupId};
 
 use super::CONFIRM_PATIENCE;
+use super::Views;
 use crate::Error;
 use crate::api::Groups;
-use crate::connection::{Link, Note};
-use crate::home::Home;
+use crate::link::{Link, Note};
 use crate::members::Member;
 use crate::store::edits;
 use crate::store::forgotten::{self, NO_SUCH_GROUP};
 
-impl Home {
+impl Views {
     pub(crate) async fn forget_group(&self, member: &Member, group: &str) -> Result<Groups, Error> {
         let (group, did) = (self.group_named(member, group).await?, member.did);
         self.visit(member, group, CONFIRM_PATIENCE).await?;
-        let _turn = self.turn(member).await;
+        let _turn = self.intake.turn(member).await;
         let pending = self.db.read(move |db| edits::pending_in(db, &did, group));
         let pending = pending.await?;
         let (seat, is_unknown) = {
@@ -50,7 +50,7 @@ impl Home {
             true => self.set_forgotten(group, did, true).await?,
             false => self.link.lock().drop_group(group, did),
         }
-        self.save(false).await?;
+        self.driver.save(false).await?;
         self.list_groups(member).await
     }
 
@@ -87,7 +87,7 @@ impl Home {
             groups.entry(group).or_default().insert(id);
         }
         for (group, ids) in groups {
-            let _turn = self.turn(member).await;
+            let _turn = self.intake.turn(member).await;
             let is_unseen = {
                 let mut link = self.link.lock();
                 link.seat(group, &did)
@@ -97,7 +97,7 @@ impl Home {
             let pending = self.db.read(move |db| edits::pending_in(db, &did, group));
             if is_unseen && pending.await?.iter().all(|it| ids.contains(&it.id())) {
                 self.link.lock().drop_group(group, did);
-                self.save(false).await?;
+                self.driver.save(false).await?;
             }
         }
         Ok(())

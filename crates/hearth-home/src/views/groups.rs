@@ -9,18 +9,18 @@ use hearth_core::{GroupId, PageKey, Standing};
 use tokio::time::{Instant, timeout_at};
 
 use super::CONFIRM_PATIENCE;
+use super::Views;
 use super::whole::{Needs, Taken};
 use crate::Error;
 use crate::api::{
     AsOf, ChannelInfo, GroupInfo, GroupSummary, Groups, InviteInfo, ListMembers, MemberInfo,
     Members, PAGE_ITEMS, RoleInfo, SealInfo, ServerStatus,
 };
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits;
 
-impl Home {
+impl Views {
     /// The member's groups, each confirmed as any read is.
     pub(crate) async fn list_groups(&self, member: &Member) -> Result<Groups, Error> {
         let confirmed = self.confirm_all(member).await;
@@ -29,7 +29,8 @@ impl Home {
         for it in &mut listed.groups {
             it.as_of.stale |= !confirmed.contains(&it.group);
         }
-        self.save_views(listed.groups.iter().map(|it| it.group).collect())
+        self.driver
+            .save_views(listed.groups.iter().map(|it| it.group).collect())
             .await;
         Ok(listed)
     }
@@ -59,8 +60,8 @@ impl Home {
             });
             waiting.is_empty().then_some(())
         };
-        self.until(deadline, all).await;
-        let check = |group: &GroupId| self.check_standing(&member.device, *group);
+        self.link.until(deadline, all).await;
+        let check = |group: &GroupId| self.driver.check_standing(&member.device, *group);
         let checks = stream::iter(&confirmed).for_each_concurrent(INQUIRIES_AT_ONCE, check);
         timeout_at(deadline, checks).await.ok();
         let mut link = self.link.lock();
@@ -116,7 +117,7 @@ impl Home {
         });
         let (pending, retractions_to_sign) = counts.await?;
         let groups = self.list_groups(member).await?.groups;
-        let members = self.members.read().iter().len();
+        let members = self.members.roster.read().iter().len();
         let link = self.link.lock();
         let trouble = link.trouble().map(|(_, why)| why.to_owned());
         Ok(ServerStatus {
@@ -155,7 +156,7 @@ impl Home {
             )
         };
         info.as_of.stale |= !self.trace_invites(visit, &mut info.invites).await;
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         Ok(info)
     }
 
@@ -202,7 +203,7 @@ impl Home {
             as_of,
             ..
         } = self.take_whole(visit, 0, list).await?;
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         Ok(Members {
             as_of,
             members,

@@ -2,7 +2,6 @@
 
 use hearth_core::page::Core;
 use hearth_core::{Action, Did, EditId};
-use serde_json::Value;
 
 use super::deeds::{access, list};
 
@@ -133,6 +132,7 @@ pub(crate) fn intent(
         | Action::RevokeKey { .. }
         | Action::Recall { .. }
         | Action::Report { .. }
+        | Action::Vouch { .. }
         | Action::Claim { .. }
         | Action::Prove { .. }
         | Action::EndSeal { .. } => return None,
@@ -146,14 +146,5 @@ pub(crate) fn about(action: &Action) -> Option<&str> {
             Some(&*profile.about).filter(|about| !about.is_empty())
         }
         _ => None,
-    }
-}
-
-/// The name that an action has on the wire.
-#[expect(clippy::unreachable, reason = "an action is an object with one key")]
-pub(crate) fn action_name(action: &Action) -> String {
-    match serde_json::to_value(action) {
-        Ok(Value::Object(tagged)) => tagged.into_iter().map(|(name, _)| name).collect(),
-        _ => unreachable!("an action is an object with one key"),
     }
 }

@@ -5,14 +5,14 @@ use std::collections::HashMap;
 use hearth_core::wire::call::{GetMembers, GetVerdicts};
 use hearth_core::{Did, EditId, PageKey, Seq, Verdict};
 
+use super::Views;
 use super::Visit;
 use crate::api::InviteInfo;
-use crate::home::Home;
 
 /// Audit pages that are loaded at once. They must leave a view room for its posts.
 const AUDIT_PAGES: usize = 200;
 
-impl Home {
+impl Views {
     /// An invite from version 1 of the rules names no maker, and stays in the core for a while after
     /// its maker has lost the right to invite. This fills in the makers of those and drops the ones
     /// that have ended, as far as the host can be asked. It says whether that was all of them.
@@ -34,7 +34,7 @@ impl Home {
                         from: 0,
                         limit: Some(1),
                     };
-                    let Ok(reply) = self.call(&visit.member.device, request).await else {
+                    let Ok(reply) = self.link.call(&visit.member.device, request).await else {
                         return false;
                     };
                     members.extend(reply.members.into_iter().map(|it| (it.did, it)));
@@ -62,7 +62,7 @@ impl Home {
             runs: Vec::new(),
             signed: false,
         };
-        let reply = self.call(&visit.member.device, request).await.ok()?;
+        let reply = self.link.call(&visit.member.device, request).await.ok()?;
         let saved = reply.verdicts.iter().filter_map(|it| match it.verdict {
             Verdict::Saved(seq) => Some(seq),
             Verdict::Rejected(_) => None,

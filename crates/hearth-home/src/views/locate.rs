@@ -6,18 +6,15 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hearth_client::View;
 use hearth_client::home::Lookup;
-use hearth_core::log::entry::Posted;
 use hearth_core::page::PAGE_ROWS;
-use hearth_core::wire::call::{FoundPost, GetLog, GetVerdicts, Method, Verdicts};
+use hearth_core::wire::call::{FoundPost, GetAttestations, GetLog, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{
-    Cid, Did, EditId, Effect, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict,
-};
+use hearth_core::{Cid, Did, EditId, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
 use tokio::time::timeout;
 
+use super::Views;
 use super::Visit;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::recovered;
@@ -25,7 +22,7 @@ use crate::store::recovered;
 /// How long an edit waits for the host to say which group its post is in.
 const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 
-impl Home {
+impl Views {
     /// Which of a member's groups a post is in: by what this server holds, or else by asking.
     pub(crate) async fn group_of(&self, member: &Member, uri: PostUri) -> Result<GroupId, Error> {
         let groups = self.groups_of(member);
@@ -222,6 +219,7 @@ impl Home {
         let at = self.find_post(member, group, post).await?.at;
         let request = Lookup { group, post }.version_at(at);
         let found = self
+            .link
             .call(&member.device, request)
             .await
             .ok()
@@ -267,25 +265,13 @@ impl Home {
     /// Asks the host whose a post is, and where.
     async fn find_post(&self, member: &Member, group: GroupId, post: EditId) -> Option<FoundPost> {
         let lookup = Lookup { group, post };
-        let question = lookup.question();
-        if !(self.link.lock().client()).is_too_old_for(&question.clone().into_call()) {
-            match self.call(&member.device, question).await {
-                // A relay says this if its upstream is too old.
-                Err(problem) if problem.error == ProblemCode::InvalidRequest => {}
-                found => return lookup.hear(&found.ok()?),
-            }
-        }
-        let visit = Visit {
-            member,
-            group,
-            confirmed: false,
-        };
-        let entry = self.entry_of(visit, post).await?;
-        let Effect::Post(Posted { at, .. }) = entry.effect else {
-            return None;
-        };
-        let (id, owner) = (post, entry.author);
-        Some(FoundPost { id, owner, at })
+        lookup.hear(
+            &self
+                .link
+                .call(&member.device, lookup.question())
+                .await
+                .ok()?,
+        )
     }
 
     /// Asks the host for the entry of an edit.
@@ -303,7 +289,7 @@ impl Home {
             limit: Some(1),
             evidence: false,
         };
-        let frame = self.call(&member.device, request).await.ok()?.frame?;
+        let frame = self.link.call(&member.device, request).await.ok()?.frame?;
         let entries = frame.entries(&frame.header.unverified().ok()?, None).ok()?;
         entries
             .into_iter()
@@ -343,7 +329,24 @@ impl Home {
             runs: Vec::new(),
             signed: false,
         };
-        self.call(&member.device, request).await
+        match self.link.call(&member.device, request).await {
+            // A member whom a loss keeps from reading must still find the post that they retract.
+            Err(problem) if problem.awaits.is_some() => {
+                let request = GetAttestations {
+                    group,
+                    ids: vec![edit],
+                    closings_after: Seq::from(u32::MAX),
+                };
+                let found = self.link.call(&member.device, request).await?;
+                Ok(Verdicts {
+                    seq: 0,
+                    stale: found.stale,
+                    verdicts: found.verdicts,
+                    receipts: Vec::new(),
+                })
+            }
+            reply => reply,
+        }
     }
 }
 

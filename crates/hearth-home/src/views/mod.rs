@@ -15,31 +15,41 @@ pub(crate) mod intents;
 mod invites;
 mod late_bodies;
 mod locate;
+mod log;
 mod moderation;
 pub(crate) mod names;
 mod naming;
+mod outlook;
+mod own_posts;
 mod posts;
-mod standing;
 mod tallies;
+mod threads;
 pub(crate) mod timely;
 mod whole;
 
 use std::time::Duration;
 
 use hearth_client::View;
-use hearth_core::wire::ProblemCode;
+use hearth_core::wire::{Awaits, ProblemCode};
 use hearth_core::{Did, GroupId, PageKey, Standing};
 use tokio::time::Instant;
 
 pub(crate) use self::locate::place_in;
-pub(crate) use self::naming::{channel_in, only_one};
+pub(crate) use self::naming::{CARD_CHANNEL, card_channel, channel_in, only_one};
+pub(crate) use self::outlook::role_in;
+pub(crate) use self::own_posts::LOG_PATIENCE;
 pub(crate) use self::posts::text_of;
 use crate::Error;
+use crate::accepting::Intake;
 use crate::api::AsOf;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::connection::SharedLink;
+use crate::driver::Driver;
+use crate::link::Link;
 use crate::members::Member;
+use crate::members::Members;
+use crate::store::Database;
 use crate::store::rooms;
+use std::sync::Arc;
 
 /// How long a read waits for its confirmation. It outlasts an election.
 pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
@@ -47,6 +57,15 @@ pub(crate) const CONFIRM_PATIENCE: Duration = Duration::from_secs(3);
 const OFFLINE_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a confirmed read waits for pages and bodies.
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Answers reads.
+pub(crate) struct Views {
+    pub(crate) db: Database,
+    pub(crate) link: Arc<SharedLink>,
+    pub(crate) members: Arc<Members>,
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) intake: Arc<Intake>,
+}
 
 /// One member's look at one group.
 #[derive(Clone, Copy)]
@@ -84,10 +103,28 @@ impl Visit<'_> {
     }
 }
 
-impl Home {
+impl Views {
     /// Brings a group's view up to date for a member, as far as can be done within `patience`.
     /// A group that the member could read once is followed from then on.
     pub(crate) async fn visit<'a>(
+        &self,
+        member: &'a Member,
+        group: GroupId,
+        patience: Duration,
+    ) -> Result<Visit<'a>, Error> {
+        let (pair, deadline) = ((group, member.did), Instant::now() + patience);
+        let visit = self.visit_once(member, group, patience).await;
+        if self.link.lock().awaits(pair).is_none() {
+            return visit;
+        }
+        // After a loss, the host may only be waiting for what this server is about to tell it.
+        let has_told = |link: &mut Link| (!link.returns.is_busy(pair)).then_some(());
+        self.link.changed.notify_waiters();
+        self.link.until(deadline, has_told).await;
+        self.visit_once(member, group, patience).await
+    }
+
+    async fn visit_once<'a>(
         &self,
         member: &'a Member,
         group: GroupId,
@@ -102,10 +139,11 @@ impl Home {
             (!offline).then_some(patience)
         };
         let patience = self
+            .link
             .until(began + OFFLINE_PATIENCE, hopeful)
             .await
             .unwrap_or_default();
-        let confirmed = self.until(began + patience, |link| {
+        let confirmed = self.link.until(began + patience, |link| {
             let Some(followed) = link.followed(group) else {
                 return Some(false);
             };
@@ -121,7 +159,7 @@ impl Home {
             confirmed,
         };
         if confirmed {
-            self.check_standing(&member.device, group).await;
+            self.driver.check_standing(&member.device, group).await;
         }
 
         let mut link = self.link.lock();
@@ -170,9 +208,11 @@ impl Home {
                 });
                 behind.is_empty().then_some(())
             };
-            let done = self.until(deadline.min(Instant::now() + CONFIRM_PATIENCE), is_done);
+            let done = self
+                .link
+                .until(deadline.min(Instant::now() + CONFIRM_PATIENCE), is_done);
             if done.await.is_some() || Instant::now() >= deadline {
-                self.save(false).await?;
+                self.driver.save(false).await?;
                 return Ok(behind.into_iter().map(|it| it.0).collect());
             }
         }
@@ -218,12 +258,35 @@ impl Home {
     /// Fetches pages into the view, if that can be done in time.
     async fn load(&self, visit: Visit<'_>, keys: &[PageKey]) {
         let held = |link: &mut Link| link.client().load(visit.group, keys).then_some(());
-        self.until(self.fetch_deadline(visit), held).await;
+        self.link.until(self.fetch_deadline(visit), held).await;
     }
 }
 
 /// Why a member has no view of a group.
 fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
+    match link.awaits((group, *did)) {
+        Some(Awaits::Seal) => {
+            return Error::Unavailable(format!(
+                "the group {group} is private and sealed, since its host lost data; it opens once \
+                 its owner and moderators are back, or the host's operator ends the seal"
+            ));
+        }
+        Some(Awaits::Vouch) if link.is_answering_refusal((group, *did)) => {
+            return Error::Unavailable(format!(
+                "the group {group} wants your root key's word for this device, since its host lost \
+                 data; try again in a moment"
+            ));
+        }
+        Some(Awaits::Vouch) => {
+            return Error::Forbidden(format!(
+                "the group {group} is private, and since its host lost data it cannot tell this \
+                 device from a stolen one; start your personal server that has your root key, or \
+                 sign in again with your recovery phrase, or give that to `hearth group confirm \
+                 {group}`, or ask the host's operator to waive the devices of {did}"
+            ));
+        }
+        None => {}
+    }
     let doubtful = link.awaits_admission(group, did);
     let held = !doubtful && link.client().view(group).and_then(View::core).is_some();
     let problem = link

@@ -6,12 +6,12 @@ use std::time::Duration;
 use hearth_client::View;
 use hearth_core::{Entry, Page, PageKey, Seq};
 
+use super::Views;
 use super::deeds::{Whole, deed, subject, subject_number};
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
 use crate::api::{Audit, AuditEntry, ListAudit, ListRequests, Requests};
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 use crate::members::Member;
 
 /// Acts in one reply. Each may be on a page of its own, and a view must hold them all at once.
@@ -21,14 +21,14 @@ const LOOK_BACK: usize = 200;
 /// How often a private group is tried by those who have asked to join it.
 const KNOCK_PERIOD: Duration = Duration::from_secs(5);
 
-impl Home {
+impl Views {
     /// A private group tells an outsider nothing, so one learns of an approval by being let in.
     pub(crate) async fn keep_knocking(self: Arc<Self>) {
         loop {
             tokio::time::sleep(KNOCK_PERIOD).await;
             let knocking = self.link.lock().knocking();
             for (group, did) in knocking {
-                if let Ok(member) = self.member(Some(did.as_str())).await {
+                if let Ok(member) = self.members.member(Some(did.as_str())).await {
                     self.visit(&member, group, CONFIRM_PATIENCE).await.ok();
                 }
             }
@@ -50,7 +50,7 @@ impl Home {
             let requests = core.door.requests.clone();
             Requests { as_of, requests }
         };
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         Ok(shown)
     }
 
@@ -72,7 +72,7 @@ impl Home {
             ((), founding) = tokio::join!(earlier, self.entry_at(visit, 1));
         }
         let audit = self.held_acts(visit, before, limit, founding)?;
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         Ok(audit)
     }
 
@@ -128,7 +128,7 @@ impl Home {
                 .is_whole
                 .then_some(())
         };
-        self.until(self.fetch_deadline(visit), complete).await;
+        self.link.until(self.fetch_deadline(visit), complete).await;
     }
 }
 

@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 use hearth_client::View;
 use hearth_core::{Did, GroupId, PageKey};
 
+use super::Views;
 use super::Visit;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 
 /// Pages of names that are loaded at once. They must leave a view room for its posts.
 const NAME_PAGES: usize = 256;
@@ -37,13 +37,14 @@ pub(crate) fn held_names(
     (members.iter().filter_map(name).collect(), complete)
 }
 
-impl Home {
+impl Views {
     /// These members' names, as far as they can be had in time.
     pub(crate) async fn names(&self, visit: Visit<'_>, members: &[Did]) -> Names {
         let (deadline, mut names) = (self.fetch_deadline(visit), Names::new());
         for members in members.chunks(NAME_PAGES) {
             let held = |link: &mut Link| held_names(link, visit.group, &visit.member.did, members);
-            self.until(deadline, |link| held(link).1.then_some(()))
+            self.link
+                .until(deadline, |link| held(link).1.then_some(()))
                 .await;
             names.extend(held(&mut self.link.lock()).0);
         }

@@ -12,11 +12,12 @@ use hearth_core::wire::ProblemCode;
 use hearth_core::{GroupId, Standing};
 
 use super::CONFIRM_PATIENCE;
+use super::Views;
 use crate::Error;
 use crate::api::GroupSummary;
-use crate::connection::Note;
-use crate::home::Home;
+use crate::link::Note;
 use crate::members::Member;
+use hearth_core::ChannelNo;
 
 /// The standings of someone who may have posts in a group.
 const EVER_IN: [Standing; 4] = [
@@ -55,7 +56,7 @@ pub(crate) fn only_one<'a>(
     }
 }
 
-impl Home {
+impl Views {
     /// The group that a member means by an id, or by the name of one of their groups.
     pub(crate) async fn group_named(&self, member: &Member, text: &str) -> Result<GroupId, Error> {
         self.only_group(member, text, &[Standing::Active]).await
@@ -116,7 +117,7 @@ impl Home {
         let mut groups = self.groups(member).await?.groups;
         // The view that had a name may have gone only just now.
         if groups.iter().any(|it| it.name.is_none()) {
-            self.save(false).await.ok();
+            self.driver.save(false).await.ok();
         }
         self.recall_names(member, &mut groups).await?;
         Ok(groups)
@@ -151,4 +152,19 @@ impl Home {
         let problem = link.followed(group).and_then(|it| it.problem.as_ref());
         problem.is_some_and(|it| it.error == ProblemCode::NotFound)
     }
+}
+
+/// The channel for addresses, if a group has one.
+pub(crate) const CARD_CHANNEL: &str = "peers";
+
+/// Where a group's addresses are published: in `peers`, or else in its first open channel.
+pub(crate) fn card_channel(core: &Core) -> Option<(ChannelNo, &Channel)> {
+    let open = || {
+        (0..)
+            .zip(&core.channels)
+            .filter(|(_, it)| it.closed.is_none())
+    };
+    open()
+        .find(|(_, it)| hearth_core::text::same(&it.name, CARD_CHANNEL))
+        .or_else(|| open().next())
 }

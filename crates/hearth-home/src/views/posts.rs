@@ -10,6 +10,7 @@ use hearth_core::{
 };
 use rusqlite::Connection;
 
+use super::Views;
 use super::names::{Names, held_names};
 use super::whole::Needs;
 use super::{CONFIRM_PATIENCE, channel_in};
@@ -17,15 +18,14 @@ use crate::Error;
 use crate::api::{
     AsOf, FileInfo, ListPins, PAGE_ITEMS, PendingPost, PinnedList, Pins, Post, Read, Timeline,
 };
-use crate::connection::Note;
-use crate::following::VIEW_BODY_BYTES;
-use crate::home::Home;
+use crate::link::Note;
+use crate::link::VIEW_BODY_BYTES;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::records;
 
 /// The text in one page of a timeline.
-const READ_BYTES: usize = VIEW_BODY_BYTES / 2;
+pub(super) const READ_BYTES: usize = VIEW_BODY_BYTES / 2;
 /// The text in one answer of pins, which is that of the longest list.
 const PINS_BYTES: usize = limits::PINS * limits::BODY_BYTES;
 
@@ -34,7 +34,7 @@ pub(crate) fn text_of(body: &[u8]) -> Option<String> {
     cbor::decode::<Record>(body).ok().map(|record| record.text)
 }
 
-impl Home {
+impl Views {
     pub(crate) async fn read(&self, member: &Member, request: Read) -> Result<Timeline, Error> {
         let Read { before, limit, .. } = request;
         let limit = limit.min(PAGE_ITEMS as u32);
@@ -84,7 +84,7 @@ impl Home {
             attachments: FileInfo::all_of(Some(&body)),
         });
         let pending = pending.collect();
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         let before = posts
             .first()
             .map(|post| post.index)
@@ -128,7 +128,7 @@ impl Home {
                 missing,
             });
         }
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         Ok(Pins { as_of, lists })
     }
 
@@ -146,7 +146,7 @@ impl Home {
 
     /// The posts of the members here are filled in from their records; and if one turns out to be
     /// retracted, by an entry that the view skipped, its records are erased.
-    async fn filled(
+    pub(super) async fn filled(
         &self,
         group: GroupId,
         mut posts: Vec<PostView>,

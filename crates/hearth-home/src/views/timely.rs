@@ -10,6 +10,7 @@ use crate::Error;
 use crate::api::{
     AsOf, Audit, Fetched, GroupInfo, Groups, Members, Pins, Requests, ServerStatus, Timeline,
 };
+use crate::api::{FoundPosts, OnePost, Thread};
 
 /// How long after its look a slow read may answer.
 const DELAY_MS: u64 = 2_000;
@@ -32,10 +33,13 @@ macro_rules! dated {
 dated!(
     Audit,
     Fetched,
+    FoundPosts,
     GroupInfo,
     Members,
+    OnePost,
     Pins,
     Requests,
+    Thread,
     Timeline,
     crate::api::UnreadChannels
 );

@@ -17,13 +17,13 @@ use hearth_core::wire::call::BodyRef;
 use hearth_core::{Blob, Content, Did, Page, PageKey, PostAt, PostUri};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::Views;
 use super::Visit;
 use super::names::{Names, name_in};
 use super::tallies::Tallies;
 use crate::Error;
 use crate::api::AsOf;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
 
 /// The pages of one read. A view that has to let go of some keeps this many.
 const PAGES: usize = Room::HOME.pages * 3 / 4;
@@ -219,7 +219,7 @@ impl Reader<'_> {
     }
 }
 
-impl Home {
+impl Views {
     /// What `read` makes of the view, with up to `body_bytes` of posts. It waits for what that needs
     /// for as long as more of it keeps coming.
     pub(super) async fn take_whole<T>(
@@ -238,7 +238,7 @@ impl Home {
         };
         let (mut deadline, mut most_held) = (self.fetch_deadline(visit), 0);
         loop {
-            let (changed, began) = (self.changed.notified(), Instant::now());
+            let (changed, began) = (self.link.changed.notified(), Instant::now());
             let held = {
                 let (mut link, is_late) = (self.link.lock(), began >= deadline);
                 match reader.look(&mut link, &read) {

@@ -11,28 +11,32 @@ use super::place::Place;
 use super::tab::Tab;
 use crate::Error;
 use crate::api::{Done, ListUnread, SetNotify, UnreadChannel, UnreadChannels};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::notify_levels;
 use crate::views::{CONFIRM_PATIENCE, channel_in};
+use crate::web::App;
 
 /// How long it waits for the pages and texts that it takes to tell, and the pause between looks.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(20);
 
-impl Home {
+impl App {
     pub(crate) async fn set_notify(
         &self,
         member: &Member,
         request: SetNotify,
     ) -> Result<Done, Error> {
-        let (did, group) = (member.did, self.group_named(member, &request.group).await?);
+        let (did, group) = (
+            member.did,
+            self.views.group_named(member, &request.group).await?,
+        );
         // The host is waited for only if the channel is not known here.
         let id_in = |core| channel_in(&core, &request.channel).map(|it| it.id);
-        let channel = match self.outlook(member, group).await?.map(id_in) {
+        let channel = match self.views.outlook(member, group).await?.map(id_in) {
             Some(Ok(channel)) => channel,
             _ => id_in(
-                self.current_outlook(member, group, CONFIRM_PATIENCE)
+                self.views
+                    .current_outlook(member, group, CONFIRM_PATIENCE)
                     .await?,
             )?,
         };
@@ -46,8 +50,8 @@ impl Home {
         member: &Arc<Member>,
         request: ListUnread,
     ) -> Result<UnreadChannels, Error> {
-        let group = self.group_named(member, &request.group).await?;
-        let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+        let group = self.views.group_named(member, &request.group).await?;
+        let visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
         let (tab, deadline) = (
             Tab::new(self.clone(), member.did),
             Instant::now() + PATIENCE,

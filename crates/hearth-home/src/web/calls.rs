@@ -26,7 +26,7 @@ use tower::ServiceExt;
 use super::resuming::Secret;
 use super::socket::{MESSAGE_BYTES, Socket};
 use crate::api::REQUEST_BYTES;
-use crate::home::Home;
+use crate::web::App;
 
 /// A page keeps no more calls than this under way.
 const AT_ONCE: usize = 16;
@@ -91,13 +91,13 @@ impl Outgoing {
     }
 }
 
-pub(super) fn open(home: Arc<Home>, api: Router, upgrade: WebSocketUpgrade) -> Response {
-    Socket::accept(upgrade, |socket| converse(home, api, socket))
+pub(super) fn open(app: Arc<App>, api: Router, upgrade: WebSocketUpgrade) -> Response {
+    Socket::accept(upgrade, |socket| converse(app, api, socket))
 }
 
-async fn converse(home: Arc<Home>, api: Router, mut socket: Socket) -> Option<()> {
+async fn converse(app: Arc<App>, api: Router, mut socket: Socket) -> Option<()> {
     let Greeting { secret } = socket.greeting().await?;
-    let Some(resumed) = home.resume(secret).await.ok()? else {
+    let Some(resumed) = app.resume(secret).await.ok()? else {
         return socket.sign_out().await;
     };
     socket.send(&true).await?;

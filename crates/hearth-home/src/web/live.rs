@@ -24,8 +24,8 @@ use super::resuming::Secret;
 use super::socket::Socket;
 use super::tab::Tab;
 use crate::api::STALE_LAG;
-use crate::home::Home;
 use crate::members::Member;
+use crate::web::App;
 
 /// When an unchanged page is confirmed.
 const HEARTBEAT: Duration = Duration::from_secs(2);
@@ -73,15 +73,15 @@ struct Answer {
     html: Option<String>,
 }
 
-pub(super) async fn open(State(home): State<Arc<Home>>, upgrade: WebSocketUpgrade) -> Response {
-    Socket::accept(upgrade, |socket| converse(home, socket))
+pub(super) async fn open(State(app): State<Arc<App>>, upgrade: WebSocketUpgrade) -> Response {
+    Socket::accept(upgrade, |socket| converse(app, socket))
 }
 
-async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
+async fn converse(app: Arc<App>, mut socket: Socket) -> Option<()> {
     let mut question = match socket.greeting().await? {
         Greeting::Ask(question) => question,
         Greeting::Resume { secret } => {
-            let Some(resumed) = home.resume(secret).await.ok()? else {
+            let Some(resumed) = app.resume(secret).await.ok()? else {
                 return socket.sign_out().await;
             };
             socket.send(&resumed).await?;
@@ -90,19 +90,19 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
     };
     let mut screen: Option<Screen> = None;
     loop {
-        let member = home.signed_in(question.token.as_bytes()).await.ok()?;
+        let member = app.signed_in(question.token.as_bytes()).await.ok()?;
         let same = |member: &Arc<Member>| screen.as_ref().is_none_or(|it| it.tab.did == member.did);
         let Some(member) = member.filter(same) else {
             return socket.sign_out().await;
         };
         let screen = screen.get_or_insert_with(|| Screen {
-            tab: Tab::new(home.clone(), member.did),
+            tab: Tab::new(app.clone(), member.did),
             drawn: Drawn::default(),
             place: None,
             rested: Instant::now(),
             took: Duration::ZERO,
         });
-        let session = home.site.tokens.session(question.token.as_bytes());
+        let session = app.site.tokens.session(question.token.as_bytes());
         screen.tab.session = session.map(|it| it.id());
         if question.afresh {
             (screen.drawn, screen.place) = (Drawn::default(), None);
@@ -110,11 +110,11 @@ async fn converse(home: Arc<Home>, mut socket: Socket) -> Option<()> {
         // Even a place that is left before it is rendered ends the stay in a forgotten group.
         screen
             .tab
-            .has_forgotten(&mut home.link.lock(), question.place().group);
+            .has_forgotten(&mut app.link.lock(), question.place().group);
         let answer = tokio::select! {
             biased;
             newer = socket.next() => { question = newer?; continue }
-            answer = screen.answer(&home, &member, &question) => answer,
+            answer = screen.answer(&app, &member, &question) => answer,
         };
         match question.pieces {
             true => socket.send_in_pieces(&answer).await?,
@@ -143,7 +143,7 @@ struct Screen {
 
 impl Screen {
     /// It may be dropped at any wait, for a newer question.
-    async fn answer(&mut self, home: &Arc<Home>, member: &Arc<Member>, asked: &Question) -> Answer {
+    async fn answer(&mut self, app: &Arc<App>, member: &Arc<Member>, asked: &Question) -> Answer {
         let place = asked.place();
         let (began, moved) = (Instant::now(), self.place.as_ref() != Some(&place));
         let mut may_repeat = true;
@@ -151,13 +151,13 @@ impl Screen {
             if !moved {
                 sleep_until(self.rested).await;
             }
-            let (changed, settled) = (home.changed.notified(), home.settled.notified());
+            let (changed, settled) = (app.link.changed.notified(), app.link.settled.notified());
             let started = Instant::now();
-            let shown = match self.tab.has_forgotten(&mut home.link.lock(), place.group) {
+            let shown = match self.tab.has_forgotten(&mut app.link.lock(), place.group) {
                 true => Place::page(None, Page::Groups),
                 false => place.clone(),
             };
-            let look = Look::new(home, member, &self.tab, shown, asked.watching);
+            let look = Look::new(app, member, &self.tab, shown, asked.watching);
             let page = aside(pages::render(&look)).await;
             // One slow rendering may only have waited for the disk.
             let cost = started
@@ -167,7 +167,7 @@ impl Screen {
             if let Some(group) = page.place.group {
                 // No crash may take back what a page has shown.
                 let saving = Instant::now();
-                home.save_view(group).await;
+                app.driver.save_view(group).await;
                 let rest = (saving.elapsed() * SAVING_REST).min(REST.1);
                 self.rested = self.rested.max(Instant::now() + rest);
             }

@@ -28,7 +28,7 @@ pub(super) struct Place {
     /// The mention that the member is typing, from its `@` on.
     #[serde(skip_serializing)]
     pub(super) mention: String,
-    /// How many times the member has asked to look further, for replies or in a search.
+    /// How many times the member has asked to look further for replies.
     #[serde(skip_serializing)]
     pub(super) further: u32,
     /// The member has gone through the channel's posts before this index, or has marked them as read.

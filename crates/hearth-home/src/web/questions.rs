@@ -9,15 +9,15 @@ use hearth_core::{Action, Did, GroupId};
 use super::gather::Group;
 use crate::Error;
 use crate::api::{Change, Intended, Questions, Weigh};
-use crate::home::Home;
 use crate::members::Member;
 use crate::views::{CONFIRM_PATIENCE, Visit};
+use crate::web::App;
 use crate::writes::Access;
 
 /// Requests that are weighed together.
 const REQUESTS: usize = 8;
 
-impl Home {
+impl App {
     pub(crate) async fn weigh(&self, member: &Member, request: Weigh) -> Result<Questions, Error> {
         hearth_core::Invalid::within("the number of requests", request.requests.len(), REQUESTS)?;
         let (mut questions, mut changes) = (Vec::new(), HashMap::<_, Vec<_>>::new());
@@ -30,12 +30,12 @@ impl Home {
                 Intended::Write(write) => {
                     let group = write.group.unwrap_or_default();
                     (
-                        self.group_named(member, &group).await?,
+                        self.views.group_named(member, &group).await?,
                         Access::set_by(&write.change),
                     )
                 }
                 Intended::Resend(resend) => {
-                    let again = self.again(member, resend).await?;
+                    let again = self.writes.again(member, resend).await?;
                     questions.extend(self.question(member, again.group, again.action()).await?);
                     questions.extend_from_slice(&again.questions);
                     (again.group, Access::set_in(again.action()))
@@ -47,9 +47,9 @@ impl Home {
         }
         for (group, changes) in changes {
             // The host is not waited for. An edit says what its author saw, and fails if that has changed.
-            let core = match self.outlook(member, group).await? {
+            let core = match self.views.outlook(member, group).await? {
                 Some(core) => core,
-                None => (self.current_outlook(member, group, CONFIRM_PATIENCE)).await?,
+                None => (self.views.current_outlook(member, group, CONFIRM_PATIENCE)).await?,
             };
             questions.extend(Access::question_on_all(&changes, &core));
         }
@@ -71,6 +71,7 @@ impl Home {
         {
             let confirmed = false;
             names = self
+                .views
                 .names(
                     Visit {
                         member,
@@ -81,7 +82,7 @@ impl Home {
                 )
                 .await;
         }
-        let core = self.outlook(member, group).await?.unwrap_or_default();
+        let core = self.views.outlook(member, group).await?.unwrap_or_default();
         let name = |did: &Did| {
             names
                 .get(did)
@@ -120,7 +121,38 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
             format!("Clear the reaction {emoji} from this post, whoever gave it?")
         }
         Action::Retract { .. } => RETRACT.into(),
-        _ => return None,
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Ban { .. }
+        | Action::Timeout { .. }
+        | Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => return None,
     })
 }
 

@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use super::sessions::{SESSION_MS, now_ms};
 use super::socket::Socket;
 use crate::Error;
-use crate::api::routes::bearer;
-use crate::home::Home;
 use crate::store::web::{self, Session};
+use crate::web::App;
+use crate::web::bearer;
 
 /// What makes a session someone's. The database has only hashes of it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ struct Challenge {
     nonce: String,
 }
 
-impl Home {
+impl App {
     /// The session with this id, unless it has ended.
     pub(super) async fn session(&self, id: Hash) -> Result<Option<Session>, Error> {
         self.db.read(move |db| web::session(db, id, now_ms())).await
@@ -87,18 +87,18 @@ impl Home {
 
 /// Gives a page that has just loaded the ticket for its token. A session that is used goes on.
 pub(super) async fn ticket(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     headers: HeaderMap,
 ) -> Result<Json<Ticket>, Error> {
-    let secret = bearer(&headers).and_then(|token| home.site.tokens.session(token));
+    let secret = bearer(&headers).and_then(|token| app.site.tokens.session(token));
     let out =
         || Error::Unauthorized("this browser is signed out; `hearth web` prints a link".into());
     let secret = secret.ok_or_else(out)?;
-    let session = home.session(secret.id()).await?.ok_or_else(out)?;
+    let session = app.session(secret.id()).await?.ok_or_else(out)?;
     let expires_ms = now_ms() + SESSION_MS;
     if expires_ms > session.expires_ms + SESSION_MS / 30 {
         // A full disk must not keep a member out.
-        home.db
+        app.db
             .write(move |db| web::prolong_session(db, secret.id(), expires_ms))
             .await
             .ok();
@@ -107,7 +107,7 @@ pub(super) async fn ticket(
         id: secret.id(),
         key: secret.key(),
         secret,
-        address: home.site.address.clone(),
+        address: app.site.address.clone(),
         member: session.member,
         farewell: format!("{}.{}", secret.id(), parting_word(&secret.key())),
     }))
@@ -118,29 +118,29 @@ fn parting_word(key: &Hash) -> Hash {
 }
 
 /// Ends the session that a farewell is of. One that is of none needs no repeating either, so it is taken too.
-pub(super) async fn farewell(State(home): State<Arc<Home>>, said: String) -> Result<(), Error> {
+pub(super) async fn farewell(State(app): State<Arc<App>>, said: String) -> Result<(), Error> {
     let (id, word) = said.split_once('.').unwrap_or_default();
     let Ok(id) = id.parse() else { return Ok(()) };
     // Hashes are compared, so the time that it takes tells nothing of the word.
     let digest = |word: &str| Hash::of(&[word.as_bytes()]);
     let is_its = |it: Session| digest(&parting_word(&it.key).to_string()) == digest(word);
-    if home.session(id).await?.is_some_and(is_its) {
+    if app.session(id).await?.is_some_and(is_its) {
         let end = move |db: &_| web::end_session(db, id);
-        home.db.write_urgently(end).await?;
+        app.db.write_urgently(end).await?;
     }
     Ok(())
 }
 
 /// Answers one challenge. It is a socket because a browser would keep a request's connection, to
 /// whoever answered, and send later requests over it.
-pub(super) async fn prove(State(home): State<Arc<Home>>, upgrade: WebSocketUpgrade) -> Response {
+pub(super) async fn prove(State(app): State<Arc<App>>, upgrade: WebSocketUpgrade) -> Response {
     Socket::accept(upgrade, async move |mut socket| {
         let Challenge { id, nonce } = socket.greeting().await?;
-        let Some(session) = home.session(id).await.ok()? else {
+        let Some(session) = app.session(id).await.ok()? else {
             return socket.sign_out().await;
         };
         let key = hmac::Key::new(hmac::HMAC_SHA256, session.key.to_string().as_bytes());
-        let proof = hmac::sign(&key, format!("{} {nonce}", home.site.address).as_bytes());
+        let proof = hmac::sign(&key, format!("{} {nonce}", app.site.address).as_bytes());
         socket.send(&proof.as_ref()).await
     })
 }

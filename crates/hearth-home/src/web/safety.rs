@@ -13,16 +13,16 @@ use hearth_core::{Did, GroupId, Invalid, Page, PageKey, Permission, Standing};
 use super::sessions::now_ms;
 use crate::Error;
 use crate::api::{Block, CloseReport, Done, ReportPost};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::blocks;
 use crate::store::complaints::{self, Complaint};
 use crate::views::place_in;
+use crate::web::App;
 
 /// Characters in a report's reason, at most.
 pub(super) const REASON_LETTERS: usize = 500;
 
-impl Home {
+impl App {
     pub(crate) async fn block(&self, member: &Member, request: Block) -> Result<Done, Error> {
         let (did, Block { member: other, on }) = (member.did, request);
         if other == did {
@@ -117,7 +117,7 @@ impl Home {
         reader: &Member,
         meant: impl Fn(&Did) -> bool,
     ) -> Result<bool, Error> {
-        self.review_residents().await?;
+        self.members.review_residents().await?;
         let Moderators { known, mut unknown } = self.moderators_here(group, &reader.did);
         if known.iter().any(&meant) {
             return Ok(true);
@@ -132,6 +132,7 @@ impl Home {
                 limit: None,
             };
             let found = self
+                .link
                 .call(&reader.device, question)
                 .await
                 .map_err(|problem| {

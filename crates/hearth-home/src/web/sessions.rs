@@ -12,12 +12,13 @@ use tokio::sync::OwnedRwLockReadGuard;
 
 use super::resuming::Secret;
 use crate::Error;
-use crate::api::routes::bearer;
 use crate::api::{self, Done, Method, WebLink};
-use crate::home::{Home, now_us};
+use crate::clock::now_us;
 use crate::members::Member;
 use crate::store::passkeys;
 use crate::store::web::{self, Session};
+use crate::web::App;
+use crate::web::bearer;
 
 const LINK_MS: u64 = 24 * 3600 * 1000;
 pub(super) const SESSION_MS: u64 = 30 * LINK_MS;
@@ -54,7 +55,7 @@ const METHODS: &[&str] = &[
 /// Those of them that make a new way in.
 const WAYS_IN: [&str; 2] = [api::AddPasskey::NAME, api::MakeWebLink::NAME];
 
-impl Home {
+impl App {
     /// What to hold from judging a token until its call of `method` is done.
     pub(crate) async fn before_calling(&self, method: &str) -> Option<OwnedRwLockReadGuard<()>> {
         match WAYS_IN.contains(&method) {
@@ -120,7 +121,7 @@ impl Home {
             return Ok(None);
         };
         let session = self.session(secret.id()).await?;
-        Ok(session.and_then(|it| self.members.read().get(it.member.as_str()).cloned()))
+        Ok(session.and_then(|it| self.members.roster.read().get(it.member.as_str()).cloned()))
     }
 }
 
@@ -144,25 +145,25 @@ pub(super) struct Granted {
 
 /// Trades a link's key for a session.
 pub(super) async fn sign_in(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     headers: HeaderMap,
     key: Bytes,
 ) -> Result<Json<Granted>, Error> {
-    let _entering = home.site.entering.read().await;
-    let (tokens, now_ms) = (&home.site.tokens, now_ms());
+    let _entering = app.site.entering.read().await;
+    let (tokens, now_ms) = (&app.site.tokens, now_ms());
     let did = tokens.take_link(&key, now_ms).ok_or_else(|| {
         let why =
             "this link is used, too old, or from before a restart; `hearth web` prints another";
         Error::Unauthorized(why.into())
     })?;
-    let Begun { token } = home.begin_session(did).await?;
-    let before = home.signed_in(bearer(&headers).unwrap_or_default()).await?;
-    let member = home.member(Some(did.as_str())).await?;
-    let is_shared = home.members.read().iter().len() > 1;
+    let Begun { token } = app.begin_session(did).await?;
+    let before = app.signed_in(bearer(&headers).unwrap_or_default()).await?;
+    let member = app.members.member(Some(did.as_str())).await?;
+    let is_shared = app.members.roster.read().iter().len() > 1;
     let is_theirs = before.as_ref().is_some_and(|before| before.did == did);
     Ok(Json(Granted {
         token,
-        stranger: (is_shared && !is_theirs).then_some(home.spoken_name(&member).await?),
+        stranger: (is_shared && !is_theirs).then_some(app.spoken_name(&member).await?),
         is_signed_in: before.is_some(),
     }))
 }

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, RwLock};
 use super::entry::Challenges;
 use super::tokens::Tokens;
 use crate::Error;
-use crate::home::Home;
+use crate::web::App;
 
 /// Each run's name is a random one under this. They are all one site, so that a frame at the new
 /// origin shares its storage with the page that a reload brings there.
@@ -204,16 +204,16 @@ impl Site {
 }
 
 pub(super) async fn guard(
-    State((home, way)): State<(Arc<Home>, Way)>,
+    State((app, way)): State<(Arc<App>, Way)>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let policy = home.site.policy(request.uri().path());
-    let mut response = if !home.site.admits(way, request.headers()) {
+    let policy = app.site.policy(request.uri().path());
+    let mut response = if !app.site.admits(way, request.headers()) {
         let why = "this request is for another site, or from one; behind a proxy, start the \
                    personal server with --web-origin, and have the proxy forward to its --proxy-socket";
         Error::Forbidden(why.into()).into_response()
-    } else if let Some(own) = home.site.elsewhere(way, &request) {
+    } else if let Some(own) = app.site.elsewhere(way, &request) {
         Redirect::temporary(&own).into_response()
     } else {
         request.extensions_mut().insert(way);

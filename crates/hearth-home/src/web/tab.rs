@@ -9,10 +9,11 @@ use hearth_core::{Did, EditId, GroupId, Hash};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::gather::{Found, Matches, Query, Reading, Sweep};
+use super::gather::{Found, Reading};
 use crate::Error;
-use crate::connection::Link;
-use crate::home::Home;
+use crate::link::Link;
+use crate::search::Words;
+use crate::web::App;
 
 /// How soon a fetch is repeated if its subject has changed, and if it has not.
 const REFETCH: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
@@ -25,11 +26,8 @@ pub(super) struct Tab {
     pub(super) session: Option<Hash>,
     pub(super) reading: Reading,
     pub(super) mentions: Mutex<HashMap<GroupId, Found>>,
-    pub(super) sweep: Mutex<Sweep>,
-    /// What a search found in one version of a group's view.
-    pub(super) view_matches: Latest<(GroupId, Query, Option<u64>), Matches>,
-    /// What it found in one version of the member's records, after skipping some.
-    pub(super) own_matches: Latest<(Option<GroupId>, Query, u32, u64), Vec<EditId>>,
+    /// What a search found in one version of the member's records, after skipping some.
+    pub(super) own_matches: Latest<(Option<GroupId>, Words, u32, u64), Vec<EditId>>,
     /// The group that is open, if the member has had a lasting tie to it meanwhile.
     kept: Mutex<Option<GroupId>>,
     fetches: Mutex<HashMap<String, Fetch>>,
@@ -64,14 +62,12 @@ struct Fetch {
 }
 
 impl Tab {
-    pub(super) fn new(home: Arc<Home>, did: Did) -> Self {
+    pub(super) fn new(app: Arc<App>, did: Did) -> Self {
         Self {
             did,
             session: None,
-            reading: Reading::new(home, did),
+            reading: Reading::new(app, did),
             mentions: Mutex::default(),
-            sweep: Mutex::default(),
-            view_matches: Latest(Mutex::default()),
             own_matches: Latest(Mutex::default()),
             kept: Mutex::default(),
             fetches: Mutex::default(),

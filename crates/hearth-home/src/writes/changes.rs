@@ -6,33 +6,33 @@ use hearth_client::peer::Card;
 use hearth_client::{View, Writing};
 use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, RoleSpec, Salt};
 
+use super::Writes;
 use super::invite::InviteCode;
 use super::once::secret_for;
-use super::outlook::role_in;
 use super::revising::Fetched;
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
 use crate::Error;
 use crate::api::{Change, EditState, WriteOnce, Written};
 use crate::connection::patience;
-use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
-use crate::peers::card_channel;
 use crate::store::resends;
+use crate::views::card_channel;
 use crate::views::channel_in;
+use crate::views::role_in;
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
 
-impl Home {
+impl Writes {
     /// A request that is wrong fetches nothing, and is refused in its turn.
     async fn fetch_for(&self, member: &Member, request: &WriteOnce) -> Fetched {
         let Change::Revise { post, .. } = &request.change else {
             return None;
         };
         let group = match &request.group {
-            Some(text) => self.group_to_change(member, text).await,
+            Some(text) => self.views.group_to_change(member, text).await,
             None => self.group_meant(member, &request.change).await,
         };
         self.fetch_for_revision(member, group.ok()?, post.post)
@@ -71,8 +71,8 @@ impl Home {
             change => matches!(change, Change::React { .. }),
         };
         let turn = match is_staged {
-            true => self.turn_to_stage(member, nonce).await,
-            false => self.turn(member).await,
+            true => self.intake.turn_to_stage(member, nonce).await,
+            false => self.intake.turn(member).await,
         };
         if let Some(once) = &once
             && let Some(written) = self.written_for(member, once).await?
@@ -92,10 +92,13 @@ impl Home {
                 return Err(InviteCode::damaged());
             }
             (_, Some(text)) => {
-                let group = self.group_to_change(member, &text).await?;
+                let group = self.views.group_to_change(member, &text).await?;
                 let may_wait = !matches!(change, Change::Retract { .. });
                 for post in posts_named(&change) {
-                    let found = self.check_group(member, group, post, may_wait).await?;
+                    let found = self
+                        .views
+                        .check_group(member, group, post, may_wait)
+                        .await?;
                     is_guess = !(found || may_wait);
                     // It could overtake that post, and would then be saved though it bars nothing.
                     if is_guess && post.owner != member.did {
@@ -136,8 +139,9 @@ impl Home {
                 self.revision(member, group, post, text, fetched).await?
             }
             Change::Publish {} => {
-                let card = self.peers.card(member)?.to_string();
+                let card = self.reach.card(&member.device)?.to_string();
                 let core = self
+                    .views
                     .current_outlook(member, group, REFRESH_PATIENCE)
                     .await?;
                 let (_, channel) = card_channel(&core).ok_or_else(|| {
@@ -176,8 +180,12 @@ impl Home {
         let composed = (Writing { nonce, ..asked }, parts);
         let edits = match is_guess {
             true => {
-                let edit = self.prepare(&member.device, Some(group), composed.0)?;
-                self.accept(vec![Prepared { is_guess, ..edit }]).await?
+                let edit = self
+                    .intake
+                    .prepare(&member.device, Some(group), composed.0)?;
+                self.intake
+                    .accept(vec![Prepared { is_guess, ..edit }])
+                    .await?
             }
             false if is_staged => {
                 is_visible(&composed.0.action)?;
@@ -207,20 +215,23 @@ impl Home {
     ) -> Result<Vec<EditState>, Error> {
         is_visible(&writing.action)?;
         let joins = matches!(writing.action, Action::Join { .. } | Action::RequestJoin {});
-        let edit = self.prepare(&member.device, Some(group), writing)?;
+        let edit = self.intake.prepare(&member.device, Some(group), writing)?;
         let retracted = edit.stored.retracts();
         let mut prepared = vec![Prepared { parts, ..edit }];
         if let Some(uri) = retracted {
             // Only the host can tell a server that imports a rejected copy that this is retracted too.
             for post in self.copies_to_retract(member, group, uri).await?.0 {
                 let retraction = super::writing(Action::Retract { post });
-                prepared.push(self.prepare(&member.device, Some(group), retraction)?);
+                prepared.push(
+                    self.intake
+                        .prepare(&member.device, Some(group), retraction)?,
+                );
             }
         }
         if joins {
-            prepared.extend(self.revocations_for(member, group).await?);
+            prepared.extend(self.intake.revocations_for(member, group).await?);
         }
-        let mut edits = self.accept(prepared).await?;
+        let mut edits = self.intake.accept(prepared).await?;
         edits.truncate(1);
         Ok(edits)
     }
@@ -239,6 +250,7 @@ impl Home {
     ) -> Result<Written, Error> {
         let deadline = tokio::time::Instant::now() + REFRESH_PATIENCE;
         let host = self
+            .link
             .until(deadline, |link| link.host_key())
             .await
             .ok_or_else(|| {
@@ -249,7 +261,7 @@ impl Home {
             })?;
         let action = Action::Found { host, profile };
         is_visible(&action)?;
-        let founding = self.prepare(
+        let founding = self.intake.prepare(
             &member.device,
             None,
             Writing {
@@ -258,14 +270,14 @@ impl Home {
             },
         )?;
         let (group, name) = (founding.stored.group, FIRST_CHANNEL.into());
-        let channel = self.prepare(
+        let channel = self.intake.prepare(
             &member.device,
             Some(group),
             writing(Action::CreateChannel { name }),
         )?;
         let mut prepared = vec![founding, channel];
-        prepared.extend(self.revocations_for(member, group).await?);
-        let mut edits = self.accept(prepared).await?;
+        prepared.extend(self.intake.revocations_for(member, group).await?);
+        let mut edits = self.intake.accept(prepared).await?;
         edits.truncate(2);
         Ok(edits.into())
     }
@@ -274,7 +286,7 @@ impl Home {
     async fn group_meant(&self, member: &Member, change: &Change) -> Result<GroupId, Error> {
         match (change, posts_named(change).first()) {
             (Change::Abandon { edit }, _) => Ok(self.own_edit(member, *edit).await?.group),
-            (_, Some(post)) => self.group_of(member, *post).await,
+            (_, Some(post)) => self.views.group_of(member, *post).await,
             _ => Err(Error::Invalid("this change needs a group; name one".into())),
         }
     }
@@ -291,7 +303,7 @@ impl Home {
         group: GroupId,
         change: Change,
     ) -> Result<Action, Error> {
-        let core = || self.current_outlook(member, group, REFRESH_PATIENCE);
+        let core = || self.views.current_outlook(member, group, REFRESH_PATIENCE);
         let id = |uri: PostUri| uri.post;
         let shown = self.shown_before(member, group, &change).await?;
         let action = match change {
@@ -332,18 +344,6 @@ impl Home {
                     channel: old.id,
                     replaces: unchanged("channel", replaces, old.version.id)?,
                     name,
-                }
-            }
-            Change::EndSeal { waive } => {
-                let seal = core().await?.seal;
-                let seal = seal.ok_or_else(|| Error::Invalid("this group is not sealed".into()))?;
-                if let Some(name) = waive.iter().find(|it| !seal.waits_for(it)) {
-                    return Err(Error::Invalid(format!("the seal does not wait for {name}")));
-                }
-                Action::EndSeal {
-                    epoch: seal.epoch,
-                    waive: Box::new(waive.into_iter().collect()),
-                    by: None,
                 }
             }
             Change::CloseChannel { channel } => Action::CloseChannel {
@@ -461,7 +461,7 @@ impl Home {
             | Change::Revise { .. } => unreachable!("these are written by the caller"),
         };
         Ok(match shown {
-            Some(it) => it.amend(self.outlook(member, group).await?.as_ref(), action),
+            Some(it) => it.amend(self.views.outlook(member, group).await?.as_ref(), action),
             None => action,
         })
     }

@@ -13,10 +13,10 @@ use hearth_core::wire::call::Keeping;
 use hearth_core::{Did, EditId, GroupId};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::Writes;
 use super::offering::Version;
 use crate::Error;
-use crate::connection::Note;
-use crate::home::Home;
+use crate::link::Note;
 use crate::store::{edits, textless, unconfirmed};
 
 /// How long a word that comes by itself may be behind its verdict.
@@ -37,12 +37,12 @@ struct Waiting {
     is_new: bool,
 }
 
-impl Home {
+impl Writes {
     /// Makes rounds, for ever.
     pub(crate) async fn keep_confirming(self: Arc<Self>) {
         let mut waiting = HashMap::new();
         loop {
-            let settled = self.settled.notified();
+            let settled = self.link.settled.notified();
             if let Err(error) = self.confirm_due(&mut waiting).await {
                 tracing::error!("{error}");
             }
@@ -110,7 +110,7 @@ impl Home {
         let note = |ids: Vec<EditId>| {
             if !ids.is_empty() {
                 self.link.lock().note(Note::Confirmed(ids));
-                self.unsaved.notify_one();
+                self.link.unsaved.notify_one();
             }
         };
         note(erased);
@@ -132,14 +132,15 @@ mod tests {
     use hearth_core::{Action, Content, Device, Reason, Rejection, Verdict};
 
     use super::*;
+    use crate::home::Home;
     use crate::store::edits::Fate;
 
     #[tokio::test]
     async fn a_numbered_post_is_not_confirmed_while_its_text_is_erased_on_a_doubtful_word() {
         let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
         let home = Home::unconnected(folder.path()).await;
-        let member = home.member(None).await.unwrap();
-        let other = Device::root(home.root(&member, None).unwrap().key());
+        let member = home.members.member(None).await.unwrap();
+        let other = Device::root(home.members.root(&member, None).unwrap().key());
         let post = Action::Post {
             channel: EditId([2; 28]),
             parent: None,
@@ -149,10 +150,16 @@ mod tests {
             body: Some(b"text".to_vec().into()),
             ..Writing::new(post, 1)
         };
-        let text = home.prepare(&member.device, Some(group), post).unwrap();
+        let text = home
+            .intake
+            .prepare(&member.device, Some(group), post)
+            .unwrap();
         let post = text.stored.id();
         let retraction = Writing::new(Action::Retract { post }, 2);
-        let retraction = home.prepare(&other, Some(group), retraction).unwrap();
+        let retraction = home
+            .intake
+            .prepare(&other, Some(group), retraction)
+            .unwrap();
         let id = retraction.stored.id();
         let stored = home.db.write(move |db| {
             text.store(db)?;
@@ -173,7 +180,8 @@ mod tests {
                 .db
                 .write(move |db| edits::settle(db, id, &Fate::of(verdict, None)));
             settled.await.unwrap();
-            home.confirm((group, member.did), vec![post], false)
+            home.writes
+                .confirm((group, member.did), vec![post], false)
                 .await
                 .unwrap();
             let is_confirmed =

@@ -14,10 +14,10 @@ use hearth_core::wire::ProblemCode;
 use hearth_core::{Action, Did, EditId, GroupId, PostUri, Verdict};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Writes;
 use super::writing;
 use crate::Error;
 use crate::api::{Outbox, Status};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits;
 use crate::store::guesses::{self, Finding};
@@ -30,7 +30,7 @@ const MISSED: &str = "This group has no such post, so this took nothing down. If
     the right --group.";
 const UNCHECKED: &str = "The host has yet to say whether this group holds the post.";
 
-impl Home {
+impl Writes {
     /// Checks the guesses that have verdicts, for ever.
     pub(crate) async fn keep_checking_guesses(self: Arc<Self>) {
         loop {
@@ -81,8 +81,11 @@ impl Home {
         let Some((group, uri)) = saved.and_then(|it| Some((it.group, it.retracts()?))) else {
             return settle(Finding::Sound).await;
         };
-        let member = self.member(Some(uri.owner.as_str())).await?;
-        let reply = timeout(CONFIRM_PATIENCE, self.verdict_on(&member, group, uri.post));
+        let member = self.members.member(Some(uri.owner.as_str())).await?;
+        let reply = timeout(
+            CONFIRM_PATIENCE,
+            self.views.verdict_on(&member, group, uri.post),
+        );
         let is_absent = match reply.await {
             Ok(Ok(reply)) if !reply.verdicts.is_empty() => {
                 let is_saved = matches!(reply.verdicts[0].verdict, Verdict::Saved(_));
@@ -97,15 +100,15 @@ impl Home {
             _ => return Ok(()),
         };
         let was_missed = self.db.read(guesses::all).await?.get(&id) == Some(&true);
-        let right = self.certain_group_of(&member, uri, CONFIRM_PATIENCE);
+        let right = self.views.certain_group_of(&member, uri, CONFIRM_PATIENCE);
         let Poll::Ready(right) = right.await? else {
             if is_absent && !was_missed {
                 settle(Finding::Sought).await?;
-                self.changed.notify_waiters();
+                self.link.changed.notify_waiters();
             }
             return Ok(());
         };
-        let _turn = self.turn(&member).await;
+        let _turn = self.intake.turn(&member).await;
         if !self.db.read(guesses::due).await?.contains(&id) {
             return Ok(());
         }
@@ -118,7 +121,7 @@ impl Home {
             self.submit(&member, right, (again, Vec::new())).await?;
         }
         settle(Finding::Missed).await?;
-        self.changed.notify_waiters();
+        self.link.changed.notify_waiters();
         Ok(())
     }
 
@@ -131,7 +134,7 @@ impl Home {
     ) -> Result<bool, Error> {
         let (copies, is_done) = self.copies_to_retract(member, group, uri).await?;
         for post in copies {
-            let _turn = self.turn(member).await;
+            let _turn = self.intake.turn(member).await;
             let retraction = writing(Action::Retract { post });
             self.submit(member, group, (retraction, Vec::new())).await?;
         }

@@ -5,9 +5,9 @@ use std::fmt;
 use hearth_client::View;
 use hearth_core::{Did, EditId, GroupId, Invitation};
 
+use super::Writes;
 use crate::Error;
 use crate::api::{EditState, Written};
-use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::store::edits;
@@ -90,7 +90,7 @@ fn unwrapped(text: &str) -> String {
     )
 }
 
-impl Home {
+impl Writes {
     /// The invite that a member means by its code or id, unless it is known to be of another group.
     /// Its revocation would wait in this one for ever, and leave it valid.
     pub(super) async fn invite_in(

@@ -8,25 +8,25 @@ use std::io::ErrorKind;
 use hearth_client::{Address, Dial};
 use hearth_core::{GroupId, PublicKey};
 
+use super::Writes;
 use crate::Error;
-use crate::home::Home;
 use crate::store::settings::Host;
 use crate::store::sign_ups;
 
 /// The host's addresses in one link, at most.
 const ADDRESSES: usize = 3;
 
-impl Home {
+impl Writes {
     /// The link for a code. If it lets newcomers sign up here, a browser can open it.
     #[expect(clippy::expect_used, reason = "plain data always encodes")]
     pub(super) async fn invite_link(&self, group: GroupId, code: &str) -> String {
         let terms = self.db.read(move |db| sign_ups::terms(db, group)).await;
         let base = match terms {
-            Ok(Some(terms)) if terms.people > 0 => format!("{}/join", self.site.page_origin()),
+            Ok(Some(terms)) if terms.people > 0 => format!("{}/join", self.reach.page_origin),
             _ => "web+hearth://join/".into(),
         };
         let link = self.link.lock();
-        let hosts = link.servers().into_iter().take(ADDRESSES);
+        let hosts = link.servers_for_others().into_iter().take(ADDRESSES);
         let key = link.host_key().map(|key| ("key", key.to_string()));
         let query = Vec::from_iter(hosts.map(|it| ("host", it)).chain(key));
         let query = serde_urlencoded::to_string(query).expect("plain data");
@@ -38,7 +38,7 @@ impl Home {
         let Some((servers, key)) = host_in(link)? else {
             return Ok(());
         };
-        let _admitting = self.admitting.lock().await;
+        let _admitting = self.members.admitting.lock().await;
         let ours = self.link.lock().host().clone();
         if ours.key.is_some_and(|ours| ours != key) {
             return Err(Error::Invalid(
@@ -50,7 +50,7 @@ impl Home {
         if !ours.servers.is_empty() || servers.is_empty() {
             return Ok(());
         }
-        let fence = self.peers.fence();
+        let fence = &self.reach.fence;
         for server in &servers {
             if let Err(error) = fence.resolve(server).await
                 && error.kind() == ErrorKind::PermissionDenied
@@ -65,10 +65,10 @@ impl Home {
             servers: servers.iter().map(Address::to_string).collect(),
             key: Some(key),
             is_fenced: true,
-            fence,
+            fence: fence.clone(),
             ..Host::default()
         })?;
-        self.save(false).await
+        self.driver.save(false).await
     }
 }
 

@@ -7,12 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::{Action, EditId, Reason, Verdict};
+use hearth_core::{EditId, Reason, Verdict};
 use tokio::time::timeout;
 
+use super::Writes;
 use crate::Error;
+use crate::accepting::shuts_strangers_out;
 use crate::api::Resend;
-use crate::home::Home;
 use crate::store::edits::{self, Fate};
 use crate::store::{unmerged, web};
 use crate::views::CONFIRM_PATIENCE;
@@ -20,17 +21,11 @@ use crate::views::CONFIRM_PATIENCE;
 /// How soon it tries again, if the host or the disk has failed it.
 const RETRY: Duration = Duration::from_secs(2);
 
-/// Whether an action makes a group private, or ends joining without an invite.
-pub(super) fn shuts_strangers_out(action: &Action) -> bool {
-    matches!(action, Action::SetProfile { profile, saw: Some(saw), .. }
-        if saw.public && !profile.public || saw.open && !profile.open)
-}
-
-impl Home {
+impl Writes {
     /// Sees to each such change as its verdict comes, for ever.
     pub(crate) async fn keep_merging(self: Arc<Self>) {
         loop {
-            let settled = self.settled.notified();
+            let settled = self.link.settled.notified();
             for id in self.db.read(unmerged::all).await.unwrap_or_default() {
                 match self.merge(id).await {
                     Err(Error::Unavailable(_) | Error::Unanswered(_) | Error::Storage(_)) => {}
@@ -57,9 +52,10 @@ impl Home {
                 "a paired device may show that it was saved".into(),
             ));
         }
-        let member = self.member(Some(stored.author.as_str())).await?;
+        let member = self.members.member(Some(stored.author.as_str())).await?;
         // A copy that is built on an old view would only lose again.
         if !self
+            .views
             .visit(&member, stored.group, CONFIRM_PATIENCE)
             .await?
             .confirmed

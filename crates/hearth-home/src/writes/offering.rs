@@ -13,20 +13,20 @@
 //! rounds, or as soon as its group's seal lets it through. `flush` makes rounds of its own, for one
 //! member, so that it does not wait for the others on a shared server.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_client::home::{LINGER_MS, LONGEST_PATIENCE_MS, TEXTS_AT_ONCE};
-use hearth_core::wire::call::{BodyRef, GetBodies, KeepTexts, Keeping, KeptTexts, OwnText};
-use hearth_core::wire::{Call, Problem, ProblemCode};
-use hearth_core::{Cid, Did, GroupId, Record, Seq};
+use hearth_core::wire::call::{KeepTexts, Keeping, KeptTexts, OwnText};
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{Did, GroupId, Record, Seq};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Writes;
 use crate::Error;
 use crate::api::{OwedTexts, PayTexts};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::offers::{self, Offer};
@@ -35,8 +35,6 @@ use crate::views::CONFIRM_PATIENCE;
 
 /// The bytes of records that one step reads.
 const STEP_BYTES: usize = 1 << 20;
-/// Those that it offers to a host which sends them back.
-const ECHOED_BYTES: usize = 32 << 10;
 /// A step is followed by a pause this many times as long, so that a thin line or a busy host is left
 /// mostly to other work. The rounds of `flush` have none.
 const PAUSE_FACTOR: u32 = 3;
@@ -63,7 +61,6 @@ enum Live {
 
 pub(super) struct Version {
     pub(super) text: OwnText,
-    body: BodyRef,
     size_bytes: usize,
     has_parts: bool,
 }
@@ -107,19 +104,15 @@ impl Version {
     /// The text of a saved edit, unless it is erased or may not be cached.
     pub(super) fn of(db: &Connection, edit: &Stored) -> Result<Option<Self>, Error> {
         let record = edit.record(db)?.filter(|it| !it.uncached);
-        Ok(record.zip(edit.seq()).map(|(record, seq)| {
-            let (uri, cid) = (record.uri, Cid::of(&record.bytes));
-            Self {
-                text: OwnText::of(uri.post, edit.id(), seq),
-                body: BodyRef { uri, cid },
-                size_bytes: record.bytes.len(),
-                has_parts: !Record::parts_of(&record.bytes).is_empty(),
-            }
+        Ok(record.zip(edit.seq()).map(|(record, seq)| Self {
+            text: OwnText::of(record.uri.post, edit.id(), seq),
+            size_bytes: record.bytes.len(),
+            has_parts: !Record::parts_of(&record.bytes).is_empty(),
         }))
     }
 }
 
-impl Home {
+impl Writes {
     /// Makes rounds, for ever.
     pub(crate) async fn keep_offering(self: Arc<Self>) {
         let (mut rest, mut listed) = (REST, None);
@@ -168,7 +161,7 @@ impl Home {
         };
         let began = Instant::now();
         let deadline = began + wait.max(CONFIRM_PATIENCE);
-        let mut behind = self.catch_up(member, deadline).await?;
+        let mut behind = self.views.catch_up(member, deadline).await?;
         if behind.is_empty() {
             behind = self.list_unseen_debts(member, deadline).await?;
         }
@@ -259,7 +252,7 @@ impl Home {
     }
 
     fn is_urgent(&self, last: &Round) -> bool {
-        let is_released = |(&group, &seq)| !self.link.lock().is_withheld(group, seq);
+        let is_released = |(&group, &seq)| !self.link.lock().seal_withholds(group, seq);
         let has_new = self.link.lock().has_new_offers;
         has_new
             || self.epoch_to_offer_in() != Some(last.epoch)
@@ -322,7 +315,7 @@ impl Home {
                 Live::Pending => {}
                 Live::Version(it) => {
                     let seq = it.text.seq;
-                    if self.link.lock().is_withheld(pair.0, seq) {
+                    if self.link.lock().seal_withholds(pair.0, seq) {
                         let oldest = round.withheld.entry(pair.0).or_insert(seq);
                         *oldest = seq.min(*oldest);
                     }
@@ -377,20 +370,14 @@ impl Home {
         if asked.is_empty() {
             return Ok(Vec::new());
         }
-        let member = self.member(Some(author.as_str())).await?;
+        let member = self.members.member(Some(author.as_str())).await?;
         let texts = asked.iter().map(|version| version.text).collect();
         let call = KeepTexts { group, texts };
-        let is_too_old = (self.link.lock().client()).is_too_old_for(&Call::KeepTexts(call.clone()));
-        let answers = match is_too_old {
-            true => self.have_echoed(&member, group, asked).await,
-            false => (self.call_within(PATIENCE, &member.device, call).await).map(
-                |KeptTexts { stale, texts }| {
-                    (!stale).then(|| texts.into_iter().map(Some).collect())
-                },
-            ),
-        };
-        match answers {
-            Ok(Some(answers)) => Ok(answers),
+        match self.link.call_within(PATIENCE, &member.device, call).await {
+            Ok(KeptTexts {
+                stale: false,
+                texts,
+            }) => Ok(texts.into_iter().map(Some).collect()),
             // The group is gone, or this device is revoked there.
             Err(Problem {
                 error: ProblemCode::NotFound | ProblemCode::Forbidden,
@@ -398,38 +385,5 @@ impl Home {
             }) => Ok(vec![None; asked.len()]),
             _ => Err(Error::Unavailable("the host cannot answer".into())),
         }
-    }
-
-    /// An earlier host stores the texts that their owner reads, and shows that by sending them back.
-    async fn have_echoed(
-        &self,
-        member: &Member,
-        group: GroupId,
-        asked: &[&Version],
-    ) -> Result<Option<Vec<Option<Keeping>>>, Problem> {
-        let mut size_bytes = 0;
-        let fits = |version: &&&Version| {
-            let before = size_bytes;
-            size_bytes += version.size_bytes;
-            before < ECHOED_BYTES
-        };
-        let refs = Vec::from_iter(asked.iter().take_while(fits).map(|it| it.body));
-        let call = GetBodies {
-            group,
-            refs: refs.clone(),
-            hidden: false,
-        };
-        let reply = self.call_within(PATIENCE, &member.device, call).await?;
-        let echoed: HashSet<_> = reply
-            .bodies
-            .iter()
-            .map(|it| (it.uri, Cid::of(&it.bytes)))
-            .collect();
-        let word = |it: &BodyRef| {
-            echoed
-                .contains(&(it.uri, it.cid))
-                .then_some(Keeping::Stored)
-        };
-        Ok((!reply.stale).then(|| refs.iter().map(word).collect()))
     }
 }

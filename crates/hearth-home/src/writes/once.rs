@@ -3,10 +3,10 @@
 use hearth_core::{Action, Did, Hash, SecretKey};
 use rusqlite::Connection;
 
+use super::Writes;
 use super::invite::InviteCode;
 use crate::Error;
 use crate::api::{EditState, Written};
-use crate::home::Home;
 use crate::keys::Seed;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
@@ -53,7 +53,7 @@ pub(super) fn answer(
     Ok(code.with(edits))
 }
 
-impl Home {
+impl Writes {
     /// What was written for a caller's key, if anything.
     pub(super) async fn written_for(
         &self,
@@ -62,7 +62,14 @@ impl Home {
     ) -> Result<Option<Written>, Error> {
         let (did, key) = (member.did, once.to_owned());
         let made = self.db.read(move |db| made_for(db, &did, &key)).await?;
-        let answer = |first| answer(first, self.states(&made).edits, &member.device.key, once);
+        let answer = |first| {
+            answer(
+                first,
+                self.intake.states(&made).edits,
+                &member.device.key,
+                once,
+            )
+        };
         made.first().map(answer).transpose()
     }
 }

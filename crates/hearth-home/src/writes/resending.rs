@@ -15,6 +15,7 @@ use hearth_core::{
 };
 use tokio::time::sleep;
 
+use super::Writes;
 use super::rebasing::{Base, rebase};
 use super::revising::Fetched;
 use super::texts::{Composed, Matter};
@@ -22,7 +23,6 @@ use super::{Access, Prepared, REFRESH_PATIENCE, audience, writing};
 use crate::Error;
 use crate::api::{Resend, Written};
 use crate::connection::patience;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::{resends, web};
@@ -47,7 +47,7 @@ impl Again {
     }
 }
 
-impl Home {
+impl Writes {
     pub(crate) async fn resend(&self, member: &Member, request: Resend) -> Result<Written, Error> {
         patience::bounded(self.send_again(member, request)).await
     }
@@ -65,7 +65,7 @@ impl Home {
         {
             self.check_undelivered(member, stored.group, post).await?;
         }
-        let _turn = self.turn(member).await;
+        let _turn = self.intake.turn(member).await;
         let has_agreed = request.yes;
         let again = self.again_with(member, request, fetched).await?;
         if !has_agreed && !again.questions.is_empty() {
@@ -83,14 +83,14 @@ impl Home {
             return Ok(edits.into());
         };
         // They are stored together, so that no failure leaves the edit abandoned and without its copy.
-        let prepare = |it| self.prepare(&member.device, Some(again.group), it);
+        let prepare = |it| self.intake.prepare(&member.device, Some(again.group), it);
         let abandonment = prepare(writing(Action::Abandon { edit }))?;
         let (copy, parts) = again.composed;
         let copy = Prepared {
             parts,
             ..prepare(copy)?
         };
-        let mut edits = self.accept(vec![abandonment, copy]).await?;
+        let mut edits = self.intake.accept(vec![abandonment, copy]).await?;
         Ok(edits.split_off(1).into())
     }
 
@@ -108,7 +108,7 @@ impl Home {
             signed: false,
         };
         let reply = loop {
-            match self.call(&member.device, question.clone()).await {
+            match self.link.call(&member.device, question.clone()).await {
                 Ok(reply) if !reply.stale => break reply,
                 Err(problem) if problem.error != ProblemCode::Unavailable => {
                     return Err(Error::Forbidden(format!(
@@ -185,7 +185,7 @@ impl Home {
                 let text = matter.ok_or_else(retracted)?.text;
                 (self.revision(member, group, PostUri { owner, post }, text, fetched)).await?
             }
-            Action::CreateInvite { .. } | Action::RevokeKey { .. } => {
+            Action::CreateInvite { .. } | Action::RevokeKey { .. } | Action::Vouch { .. } => {
                 return Err(Error::Invalid(
                     "this kind of edit cannot be sent again; repeat its command instead".into(),
                 ));
@@ -200,6 +200,7 @@ impl Home {
             | Action::RenameChannel { .. } => {
                 let base = self.base(member, &stored).await?;
                 let core = self
+                    .views
                     .current_outlook(member, group, REFRESH_PATIENCE)
                     .await?;
                 overwrites = rebase(&mut action, base, &core)?;
@@ -209,6 +210,7 @@ impl Home {
             }
             Action::Timeout { saw: seen, .. } => {
                 let core = self
+                    .views
                     .current_outlook(member, group, REFRESH_PATIENCE)
                     .await?;
                 let action = self.with_sight(member, group, Some(&core), action).await?;
@@ -221,7 +223,34 @@ impl Home {
                 }
                 (writing(action), Vec::new())
             }
-            action => {
+            action @ Action::Found { .. }
+            | action @ Action::HandOver { .. }
+            | action @ Action::Join { .. }
+            | action @ Action::RequestJoin { .. }
+            | action @ Action::Approve { .. }
+            | action @ Action::Leave { .. }
+            | action @ Action::SetName { .. }
+            | action @ Action::RevokeInvite { .. }
+            | action @ Action::CreateChannel { .. }
+            | action @ Action::CloseChannel { .. }
+            | action @ Action::CreateRole { .. }
+            | action @ Action::AssignRole { .. }
+            | action @ Action::Pin { .. }
+            | action @ Action::MovePin { .. }
+            | action @ Action::Unpin { .. }
+            | action @ Action::Hide { .. }
+            | action @ Action::Remove { .. }
+            | action @ Action::Ban { .. }
+            | action @ Action::BanAndHide { .. }
+            | action @ Action::React { .. }
+            | action @ Action::ClearReaction { .. }
+            | action @ Action::Retract { .. }
+            | action @ Action::Abandon { .. }
+            | action @ Action::Recall { .. }
+            | action @ Action::Report { .. }
+            | action @ Action::Claim { .. }
+            | action @ Action::EndSeal { .. }
+            | action @ Action::Prove { .. } => {
                 // These do not say what their author saw, so nothing rules out a change since.
                 let part = match action {
                     Action::Ban { .. } | Action::BanAndHide { .. } => Some("Banned"),
@@ -263,7 +292,7 @@ impl Home {
         if stored.edit.action.content().is_none() {
             return Ok(None);
         }
-        let core = self.outlook(member, stored.group).await?;
+        let core = self.views.outlook(member, stored.group).await?;
         let access = core.map(|it| (it.profile.public, it.profile.open && !it.door.approval));
         let (access, text) = (access.unwrap_or_default(), stored.clone());
         let question = self
@@ -289,7 +318,7 @@ impl Home {
         if possible.is_empty() {
             return Ok((copies, true));
         }
-        let Some(cid) = self.first_cid(member, group, uri.post).await else {
+        let Some(cid) = self.views.first_cid(member, group, uri.post).await else {
             return Ok((copies, false));
         };
         let is_same = |it: &&Stored| it.edit.action.content().is_some_and(|it| it.cid == cid);
@@ -329,16 +358,19 @@ impl Home {
             Ok((old.parts(db, Some(&record))?, record))
         });
         let (parts, record) = found.await?;
-        let visit = self.visit(member, stored.group, REFRESH_PATIENCE).await?;
+        let visit = self
+            .views
+            .visit(member, stored.group, REFRESH_PATIENCE)
+            .await?;
         let cid = Content::of(&record.bytes).cid;
-        if let Some(post) = self.held_post_with(visit, cid) {
+        if let Some(post) = self.views.held_post_with(visit, cid) {
             let (did, id) = (stored.author, stored.id());
             self.db.write(move |db| web::dismiss(db, &did, id)).await?;
             return Err(Error::Invalid(format!(
                 "this post was sent again already, on another of your devices, and is saved as {post}"
             )));
         }
-        let core = self.outlook(member, stored.group).await?;
+        let core = self.views.outlook(member, stored.group).await?;
         if core.is_some_and(|it| {
             it.channel(&channel)
                 .is_some_and(|(_, it)| it.closed.is_some())
@@ -372,8 +404,13 @@ impl Home {
             }
             _ => {}
         }
-        let visit = self.visit(member, of.group, CONFIRM_PATIENCE).await?;
-        match self.entry_of(visit, replaces).await.map(|it| it.effect) {
+        let visit = self.views.visit(member, of.group, CONFIRM_PATIENCE).await?;
+        match self
+            .views
+            .entry_of(visit, replaces)
+            .await
+            .map(|it| it.effect)
+        {
             Some(Effect::Found { profile, .. } | Effect::Profile { profile }) => {
                 Ok(Base::Profile(profile))
             }
@@ -412,7 +449,31 @@ pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
             parent: b,
             ..
         } => [a].into_iter().chain(b).collect(),
-        _ => Vec::new(),
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::Leave { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::Remove { .. }
+        | Action::Ban { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => Vec::new(),
     }
 }
 

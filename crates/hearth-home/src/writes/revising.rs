@@ -11,10 +11,10 @@ use rusqlite::Connection;
 use tokio::time::timeout;
 
 use super::REFRESH_PATIENCE;
+use super::Writes;
 use super::texts::{Composed, Matter};
 use crate::Error;
 use crate::connection::patience;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::recovered;
@@ -23,7 +23,7 @@ use crate::views::CONFIRM_PATIENCE;
 /// What [`Home::fetch_for_revision`] found, if it had to look.
 pub(super) type Fetched = Option<Result<Matter, Error>>;
 
-impl Home {
+impl Writes {
     /// Fetches what a revision must keep, unless that is here. It can take minutes, so it is done
     /// before the member's turn to write, which a retraction needs too.
     pub(super) async fn fetch_for_revision(
@@ -116,12 +116,15 @@ impl Home {
         let mut shown = None;
         if is_aside {
             // A host that is late with this would be later still with the whole group.
-            let asked = timeout(REFRESH_PATIENCE, self.ask_for_version(member, group, post));
+            let asked = timeout(
+                REFRESH_PATIENCE,
+                self.views.ask_for_version(member, group, post),
+            );
             if let Ok(Some(version)) = asked.await {
                 return version;
             }
-        } else if let Ok(visit) = self.visit(member, group, REFRESH_PATIENCE).await {
-            shown = self.version_of(visit, post).await;
+        } else if let Ok(visit) = self.views.visit(member, group, REFRESH_PATIENCE).await {
+            shown = self.views.version_of(visit, post).await;
         }
         let saved = |stored: &Stored| Some((stored.id(), stored.seq()?));
         let owner = member.did;
@@ -141,11 +144,14 @@ impl Home {
         post: EditId,
     ) -> Result<Matter, Error> {
         let shown = async {
-            let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+            let visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
             let unknown = || Error::NotFound("the post was not found".into());
-            let at = self.place_of(visit, post).await.ok_or_else(unknown)?;
+            let at = self.views.place_of(visit, post).await.ok_or_else(unknown)?;
             let owner = member.did;
-            let read = self.record_at(visit, at, PostUri { owner, post }).await;
+            let read = self
+                .views
+                .record_at(visit, at, PostUri { owner, post })
+                .await;
             let seen = visit.view(&mut self.link.lock())?.0.post(at);
             // No revision of such a post is ever saved, and the host will say why.
             if let Ok(Some(it)) = seen
@@ -190,7 +196,7 @@ impl Home {
             matter.parts.extend(bytes);
             Ok(())
         };
-        patience::unbounded(self.fetch_parts(member, all, came)).await?;
+        patience::unbounded(self.views.fetch_parts(member, all, came)).await?;
         Ok(matter)
     }
 }

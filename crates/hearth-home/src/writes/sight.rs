@@ -4,10 +4,10 @@ use hearth_core::page::Core;
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{Action, Did, GroupId, Page, SeenTimeout, Seq};
 
+use super::Writes;
 use super::{Access, REFRESH_PATIENCE};
 use crate::Error;
 use crate::api::Change;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits;
 
@@ -59,7 +59,7 @@ impl Shown {
     }
 }
 
-impl Home {
+impl Writes {
     /// Call it before the view is refreshed for `change`.
     pub(super) async fn shown_before(
         &self,
@@ -69,7 +69,8 @@ impl Home {
     ) -> Result<Option<Shown>, Error> {
         Ok(match *change {
             Change::SetProfile { .. } | Change::SetDoor { .. } | Change::LimitChannel { .. } => {
-                self.outlook(member, group)
+                self.views
+                    .outlook(member, group)
                     .await?
                     .map(|it| Shown::Core(it.into()))
             }
@@ -85,17 +86,14 @@ impl Home {
         })
     }
 
-    /// Fills in an action's `saw` from the member's outlook. A host that is too old for that would keep the
-    /// edit waiting, so it is sent none.
+    /// Fills in an action's `saw` from the member's outlook.
     pub(super) async fn with_sight(
         &self,
         member: &Member,
         group: GroupId,
-        outlook: Option<&Core>,
+        core: Option<&Core>,
         mut action: Action,
     ) -> Result<Action, Error> {
-        let is_heeded = !self.link.lock().host().ignores_sight;
-        let core = outlook.filter(|_| is_heeded);
         match &mut action {
             Action::SetProfile { profile, saw, .. } => {
                 let entrance = core.map(Core::entrance);
@@ -107,7 +105,7 @@ impl Home {
             }
             Action::Timeout {
                 member: whose, saw, ..
-            } if is_heeded => {
+            } => {
                 *saw = Some(self.seen_timeout(member, group, *whose).await?);
             }
             _ => {}
@@ -168,6 +166,7 @@ impl Home {
             limit: Some(1),
         };
         let reply = self
+            .link
             .call_within(REFRESH_PATIENCE, &member.device, question)
             .await
             .ok()?;

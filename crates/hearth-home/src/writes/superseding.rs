@@ -2,10 +2,10 @@
 
 use hearth_core::{Action, Did, EditId, Reason, Verdict, text};
 
+use super::Writes;
 use super::rebasing::Base;
 use super::resending::objects;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::resends;
@@ -53,7 +53,23 @@ impl Setting {
             | Action::MovePin { list, post, .. }
             | Action::Unpin { list, post } => Self::Pinned(post, text::key(&list).into()),
             Action::React { post, emoji, .. } => Self::Reaction(post, text::key(&emoji).into()),
-            _ => return None,
+            Action::Found { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::Post { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => return None,
         })
     }
 
@@ -69,7 +85,7 @@ impl Setting {
     }
 }
 
-impl Home {
+impl Writes {
     /// Refuses a rejected edit if the member has set the same thing since, and that stands.
     pub(super) async fn check_not_superseded(
         &self,

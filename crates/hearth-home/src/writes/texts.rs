@@ -10,11 +10,12 @@ use hearth_core::{Action, Attachment, Blob, Content, EditId, GroupId, Record, Sa
 use rusqlite::Connection;
 use tokio::time::Instant;
 
+use super::Writes;
 use super::writing;
 use crate::Error;
 use crate::api::File;
-use crate::connection::{Link, patience};
-use crate::home::Home;
+use crate::connection::patience;
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::Stored;
 use crate::store::{groups, records};
@@ -23,7 +24,7 @@ use crate::views::{CONFIRM_PATIENCE, channel_in};
 /// How often a post that waits for its view sees whether the host has proved to be out of reach.
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
-impl Home {
+impl Writes {
     /// If its channel is known to be open, a post waits only for a view that is about to be fresh.
     pub(super) async fn channel_id(
         &self,
@@ -40,18 +41,22 @@ impl Home {
             is_doubtful = before.is_some()
                 && !(link.client().is_aside(group) && link.resting_at(group) > before);
         }
-        if let Some(core) = self.outlook(member, group).await?
+        if let Some(core) = self.views.outlook(member, group).await?
             && let Ok(channel) = channel_in(&core, name)
             && channel.closed.is_none()
             && !(is_doubtful && self.has_lost_name(member, group, name, channel.id).await)
         {
             return Ok(channel.id);
         }
-        match self.current_outlook(member, group, CONFIRM_PATIENCE).await {
+        match self
+            .views
+            .current_outlook(member, group, CONFIRM_PATIENCE)
+            .await
+        {
             Ok(core) => Ok(channel_in(&core, name)?.id),
             Err(unseen) => {
                 let did = member.did;
-                self.save(false).await?;
+                self.driver.save(false).await?;
                 let last = self
                     .db
                     .read(move |db| groups::last_channels(db, group, &did));
@@ -74,7 +79,9 @@ impl Home {
         name: &str,
         channel: EditId,
     ) -> bool {
-        let now = self.call_within(CONFIRM_PATIENCE, &member.device, GetGroup { group });
+        let now = self
+            .link
+            .call_within(CONFIRM_PATIENCE, &member.device, GetGroup { group });
         now.await
             .is_ok_and(|now| !channel_in(&now.core, name).is_ok_and(|it| it.id == channel))
     }
@@ -97,7 +104,7 @@ impl Home {
         let deadline = patience::capped(Instant::now() + CONFIRM_PATIENCE);
         loop {
             self.link.lock().client().prepare_write(group);
-            let look = self.until(Instant::now() + LOOK_PERIOD, is_settled);
+            let look = self.link.until(Instant::now() + LOOK_PERIOD, is_settled);
             if look.await.is_some() {
                 return;
             } else if Instant::now() >= deadline {

@@ -1,40 +1,49 @@
-//! An owner's or moderator's word to a seal, for which a server that lacks their root key takes their phrase.
+//! A member's word to a group after a loss, for which a server that lacks their root key takes their phrase.
 
 use hearth_core::Device;
 
+use super::Writes;
 use crate::Error;
 use crate::api::{ConfirmOwner, GroupInfo};
-use crate::home::Home;
 use crate::members::Member;
-use crate::views::CONFIRM_PATIENCE;
 
-impl Home {
-    /// Reports to a group's seal by the member's root key.
+impl Writes {
+    /// Has the member's root key vouch for this device, and report to the group's seal if that waits for it.
     pub(crate) async fn confirm_owner(
         &self,
         member: &Member,
         request: ConfirmOwner,
     ) -> Result<GroupInfo, Error> {
-        let root = Device::root(self.root(member, request.phrase.as_deref())?.key());
-        let (group, did) = (self.group_named(member, &request.group).await?, member.did);
-        let seal = self
-            .current_outlook(member, group, CONFIRM_PATIENCE)
-            .await?
-            .seal;
-        let Some(epoch) = seal.filter(|it| it.awaits_root_of(&did)).map(|it| it.epoch) else {
+        let root = Device::root(self.members.root(member, request.phrase.as_deref())?.key());
+        let (group, did) = (
+            self.views.group_named(member, &request.group).await?,
+            member.did,
+        );
+        let ((), is_wanted) = self
+            .returner
+            .ask_about(group, did, Vec::new(), |_, _| ())
+            .await?;
+        let Some(of) = (self.link.lock().host.epoch).filter(|it| *it > 1) else {
             return Err(Error::Invalid(
-                "this server sees no seal that waits for your root key".into(),
+                "the host has lost no data, so nothing waits for your root key".into(),
             ));
         };
-        let reports = vec![(self.report_of(did, epoch).await?, Vec::new())];
-        if !self
-            .tell_as(Some(&root), (group, did), Some(epoch), reports)
-            .await?
+        let (pair, epoch) = ((group, did), Some(of));
+        self.members
+            .vouch_for(&root.key, &[member.device.key.public()])
+            .await?;
+        let report = (self.returner.report_of(did, of).await?, Vec::new());
+        let reports = Vec::from_iter((is_wanted == Some(true)).then_some(report));
+        if !(self.returner.send_vouch(pair, epoch).await?
+            && self
+                .returner
+                .tell_as(Some(&root), pair, epoch, reports)
+                .await?)
         {
             return Err(Error::Unavailable(
                 "the host did not answer; try again".into(),
             ));
         }
-        self.show_group(member, &request.group).await
+        self.views.show_group(member, &request.group).await
     }
 }

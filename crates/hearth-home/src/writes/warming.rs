@@ -12,8 +12,8 @@ use hearth_core::wire::call::{Absent, BodyRef, GetBodies, GetParts, KeepTexts, K
 use hearth_core::{Cid, EditId, GroupId, PostUri, Record, Seq, Verdict};
 use tokio::time::Instant;
 
+use super::Writes;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::{recovered, uploads};
@@ -41,12 +41,12 @@ struct Failing {
     next: Instant,
 }
 
-impl Home {
+impl Writes {
     /// Uploads whatever is due, for ever.
     pub(crate) async fn keep_warming(self: Arc<Self>) {
         let mut failing = HashMap::new();
         loop {
-            let settled = self.settled.notified();
+            let settled = self.link.settled.notified();
             let has_more = self.warm_due(&mut failing).await;
             if has_more.inspect_err(|error| tracing::error!("{error}")) != Ok(true) {
                 tokio::time::timeout(RETRY, settled).await.ok();
@@ -67,7 +67,12 @@ impl Home {
         due.sort_by_key(|upload| failing.get(&upload.id).map(|it| it.next));
         for &upload in due.iter().take(ROUND) {
             let id = upload.id;
-            if self.warm_edit(id).await? {
+            // One member's text that is held back must not hold up the others'.
+            let is_done = match self.warm_edit(id).await {
+                Err(Error::Unavailable(_)) => false,
+                tried => tried?,
+            };
+            if is_done {
                 failing.remove(&id);
                 self.db.write(move |db| uploads::remove(db, upload)).await?;
                 continue;
@@ -96,7 +101,7 @@ impl Home {
             return Ok(true);
         };
         let mut version = Version { group, id, seq };
-        let member = self.member(Some(record.uri.owner.as_str())).await?;
+        let member = self.members.member(Some(record.uri.owner.as_str())).await?;
         if is_recovered && self.link.lock().host().epoch > Some(1) {
             match self.renumber(&member, version).await? {
                 Some(seq @ 1..) => version.seq = seq,
@@ -113,6 +118,7 @@ impl Home {
         // An owner's call for their own record has every replica cache that too.
         let refs = vec![post];
         let reply = self
+            .link
             .call(
                 &member.device,
                 GetBodies {
@@ -147,14 +153,22 @@ impl Home {
     /// that edit, which this server cannot send again.
     async fn renumber(&self, member: &Member, old: Version) -> Result<Option<Seq>, Error> {
         // The host answers this also for someone who has left a private group.
-        let asked = self.ask_about(old.group, member.did, vec![old.id], |_, found| found);
+        let asked = self
+            .returner
+            .ask_about(old.group, member.did, vec![old.id], |_, found| found);
         let Ok((found, _)) = asked.await else {
             return Ok(None);
         };
         let seq = match found.first().map(|it| it.verdict) {
             Some(Verdict::Saved(seq)) => seq,
             // A revoked device is told nothing.
-            _ if self.is_revoked(member, member.device.key.public()).await? => old.seq,
+            _ if self
+                .members
+                .is_revoked(member, member.device.key.public())
+                .await? =>
+            {
+                old.seq
+            }
             _ => 0,
         };
         if seq != old.seq {
@@ -172,7 +186,10 @@ impl Home {
             version.group,
             vec![OwnText::of(uri.post, version.id, version.seq)],
         );
-        let kept = self.call(&member.device, KeepTexts { group, texts }).await;
+        let kept = self
+            .link
+            .call(&member.device, KeepTexts { group, texts })
+            .await;
         kept.ok().filter(|it| !it.stale)?.texts.pop()
     }
 
@@ -196,9 +213,13 @@ impl Home {
             return Ok(true);
         }
         let current = async {
-            let visit = self.visit(member, group, CONFIRM_PATIENCE).await.ok()?;
-            let at = self.place_of(visit, uri.post).await?;
-            self.record_at(visit, at, uri).await.ok()
+            let visit = self
+                .views
+                .visit(member, group, CONFIRM_PATIENCE)
+                .await
+                .ok()?;
+            let at = self.views.place_of(visit, uri.post).await?;
+            self.views.record_at(visit, at, uri).await.ok()
         };
         let Some((version, record)) = current.await else {
             return Ok(false);
@@ -222,6 +243,9 @@ impl Home {
             warm: true,
             hidden: false,
         };
-        self.fetch_parts(member, all, |_| Ok(())).await.is_ok()
+        self.views
+            .fetch_parts(member, all, |_| Ok(()))
+            .await
+            .is_ok()
     }
 }

@@ -34,7 +34,7 @@ export async function seedOf(phrase) {
 }
 
 /**
- * The two things that a browser signs with a root key.
+ * The three things that a browser signs with a root key.
  * @param {Bytes} seed
  */
 export async function rootOf(seed) {
@@ -63,6 +63,11 @@ export async function rootOf(seed) {
     },
     /** @param {number[]} device */
     grant: (device) => sign("hearth.grant.1\0", device),
+    /** @param {{ epoch: number, device: number[] }} wanted */
+    async vouch({ epoch, device }) {
+      const bytes = [24, 16, 8, 0].map((shift) => (epoch >>> shift) & 255);
+      return { root, signature: await sign("hearth.devices.1\0", [...bytes, ...device]) };
+    },
   };
 }
 

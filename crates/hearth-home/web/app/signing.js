@@ -9,15 +9,23 @@ import { addPasskey, usePasskey } from "./passkeys.js";
 import { rootOf, seedOf } from "./phrase.js";
 import { DISCARDS, keepToken, signOut } from "./session.js";
 
+const MOVING_IN =
+  "Your account is not on this server, but one of your groups is. Bring it here, with your posts? Whoever runs this server can then read what you can, and write as you.";
+
 export function handleSigning() {
   onSubmit(fixture("by-passkey"), () => usePasskey().then(enter));
   onSubmit(fixture("by-phrase"), async () => {
     const field = /** @type {HTMLTextAreaElement} */ (fixture("phrase"));
     const root = await rootOf(await seedOf(field.value));
-    const begun = await request(
-      "/sign-in/phrase",
-      await root.prove((await newChallenge()).challenge),
-    );
+    const proof = await root.prove((await newChallenge()).challenge);
+    let begun = await request("/sign-in/phrase", proof);
+    if (begun.may_move_in && (await agrees(MOVING_IN, "Bring it here"))) {
+      const { challenge, device } = await newChallenge();
+      const [proof, grant] = [await root.prove(challenge), await root.grant(device)];
+      begun = await request("/move-in", { proof, grant });
+    }
+    if (!begun.token) return;
+    if (begun.vouch) await request("/vouch", await root.vouch(begun.vouch));
     field.value = "";
     await enter(begun);
   });

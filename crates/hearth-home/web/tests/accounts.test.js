@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Caller } from "./harness/caller.js";
 import { eventually } from "./harness/dev.js";
-import { keepWords, openHouse, seeWords, signUp } from "./harness/newcomer.js";
+import { keepWords, openHouse, seeWords, send, signUp } from "./harness/newcomer.js";
+import { behindProxy } from "./harness/proxy.js";
 import { PushService } from "./harness/pushes.js";
 import { beside, dev, open, signIn } from "./harness/scene.js";
 
@@ -174,4 +175,25 @@ test("sign-ups go on while any member here can read the group, and the list says
   await kim.run("group", "hand-over", group, (await dev.a.run("whoami")).did);
   await kim.run("leave", group);
   await eventually("the list says so", isSuspended);
+});
+
+test("a phrase brings its account to another server of its group, once its member agrees", async () => {
+  const { tab: before, phrase } = await signUp(await invite(), "Moss");
+  await send(before, "from my first server");
+  await before.sees("saved");
+  const other = await behindProxy("annex");
+  await other.home.run("join", await invite());
+  await other.home.run("sign-up", "open", house.group);
+  const residents = async () => (await other.home.run("account", "list")).members.length;
+  const tab = await open(other.origin);
+  await tab.fill("Recovery phrase", phrase);
+  await tab.press("Use the phrase");
+  await tab.sees("Your account is not on this server");
+  await tab.press("Cancel");
+  assert.equal(await residents(), 1);
+  await tab.press("Use the phrase");
+  await tab.press("Bring it here");
+  await tab.box.waitFor();
+  await tab.sees("from my first server");
+  assert.equal(await residents(), 2);
 });

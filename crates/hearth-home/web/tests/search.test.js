@@ -4,30 +4,50 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { dev, signIn, together } from "./harness/scene.js";
 
-test("a search says how far it looked, and goes on into older posts", async () => {
-  const { group } = await dev.a.run("group", "create", "Potters", "--public");
-  const { uri } = await dev.a.run("post", group, "general", "an old celadon bowl");
-  // A page fetches the newest 2,000 unread posts anyway, to look for mentions.
-  const chatter = Array.from({ length: 2500 }, (_, number) => `post ${number}.`);
-  await dev.a.postAll(group, [...chatter, "a new celadon jug"]);
-  await dev.b.run("join", group);
-  const birch = await signIn(dev.b);
-  await birch.enter(group);
-  await birch.sees("a new celadon jug");
-  await birch.press("Search");
-  await birch.fill("Search for words", "celadon");
-  await birch.sees(/Only \d+ of the group's 2,?502 posts were searched/);
-  await birch.press("Search older posts");
-  await birch.sees("Every post was searched");
-  await birch.sees("an old celadon bowl");
-  await dev.a.run("retract", uri);
-  await birch.loses("an old celadon bowl");
+const SCREENS = {
+  desktop: {},
+  phone: { viewport: { width: 380, height: 760 }, isMobile: true, hasTouch: true },
+};
 
-  await birch.fill("Search for words", "post");
-  await birch.sees("post 2450.");
-  await birch.press("Next page");
-  await birch.sees("post 2449.");
-});
+for (const [screen, options] of Object.entries(SCREENS)) {
+  test(`on a ${screen}, a search finds old posts unasked, narrows and pages`, async () => {
+    const { group } = await dev.a.run("group", "create", "Potters", "--public");
+    await dev.a.run("name", group, "Ash Lee");
+    await dev.a.run("channel", "create", group, "kiln");
+    const { uri } = await dev.a.run("post", group, "general", "an old glazed bowl");
+    await dev.a.run("post", group, "kiln", "a glaze firing");
+    // A page fetches the newest 2,000 unread posts anyway, to look for mentions.
+    const length = screen === "desktop" ? 2500 : 100;
+    const chatter = Array.from({ length }, (_, number) => `post ${number}.`);
+    await dev.a.postAll(group, chatter);
+    await dev.b.run("join", group);
+    await dev.b.run("post", group, "general", "my new glazes");
+    const birch = await signIn(dev.b, options);
+    await birch.go(`group=${group}&page=search`);
+    await birch.fill("Search for words", "glazing");
+    await birch.sees("Every post was searched");
+    await birch.sees("an old glazed bowl");
+    await birch.sees("3 posts");
+    const fits = () => document.documentElement.scrollWidth <= innerWidth;
+    assert.ok(await birch.page.evaluate(fits));
+
+    await birch.fill("Search for words", "glaz in:kiln");
+    await birch.loses("an old glazed bowl");
+    await birch.sees("a glaze firing");
+    await birch.fill("Search for words", "glaz from:nobody");
+    await birch.sees("Nobody in this group is called");
+    await birch.fill("Search for words", 'glaz from:"Ash Lee"');
+    await birch.sees("2 posts");
+    await birch.loses("my new glazes");
+    await dev.a.run("retract", uri);
+    await birch.loses("an old glazed bowl");
+
+    await birch.fill("Search for words", "post");
+    await birch.sees(`post ${length - 50}.`);
+    await birch.press("Next page");
+    await birch.sees(`post ${length - 51}.`);
+  });
+}
 
 test("a search finds the newest post of a channel that the server has never opened", async () => {
   const { group } = await dev.a.run("group", "create", "Rooms", "--public");
@@ -51,4 +71,28 @@ test("a version that was replaced is marked so", async () => {
   assert.equal(await old.locator(".saved").count(), 0);
   await birch.go("page=records");
   await birch.page.locator(".line", { hasText: "Friday" }).locator(".saved").waitFor();
+});
+
+test("a search shows how far the index has come, and which dates fit in it", async () => {
+  const { group } = await dev.a.run("group", "create", "Crowd", "--public");
+  const chatter = Array.from({ length: 200 }, (_, at) => `post ${at} ${"of clay ".repeat(700)}`);
+  await dev.a.postAll(group, [...chatter, "a new celadon jug"]);
+  const server = `--server=${dev.process("node-1").address}`;
+  const small = await dev.addHostlessHome("small", server, "--search-quota=1");
+  await small.run("join", group);
+  await small.run("read", group);
+
+  await dev.goOffline("small");
+  const offline = await signIn(small, SCREENS.phone);
+  await offline.go(`group=${group}&page=search`);
+  await offline.fill("Search for words", "celadon");
+  await offline.page.getByRole("progressbar", { name: "Indexing" }).waitFor();
+  await offline.sees("a new celadon jug");
+
+  await dev.goOnline("small");
+  const online = await signIn(small);
+  await online.go(`group=${group}&page=search`);
+  await online.fill("Search for words", "celadon");
+  await online.sees(/too large for the index. Posts since .*\d.* were searched/);
+  await online.sees("a new celadon jug");
 });

@@ -141,5 +141,5 @@ for (const number of [1, 2, 3, 4, 5]) {
     ),
   );
 }
-report("a search of all that the server holds", searches);
+report("a search", searches);
 await browser.close();

@@ -17,7 +17,7 @@ use super::wire::Wire;
 use crate::workload::{CRAWL_PERIOD_MS, Fault, FaultKind};
 
 /// How much longer a process that was asked to stop may take, once it is wanted again.
-pub(super) const STOP_LIMIT: Duration = Duration::from_secs(20);
+pub(crate) const STOP_LIMIT: Duration = Duration::from_secs(20);
 
 /// A volume's image is sparse, so only what the node writes takes space.
 const VOLUME_BYTES: u64 = 128 << 30;

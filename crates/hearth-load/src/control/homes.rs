@@ -47,6 +47,8 @@ pub(crate) struct Watch {
     pub(crate) steps: Vec<Step>,
     /// The retractions that it applied while it had no body of their posts, in order.
     pub(crate) unheld: Vec<Seq>,
+    /// The spans in which the view kept no body for want of news, in order. The last may end `NEVER`.
+    pub(crate) bare: Vec<(Micros, Micros)>,
     /// When the host refused the last of its members, and it erased the view.
     pub(crate) shut_out: Option<Micros>,
 }

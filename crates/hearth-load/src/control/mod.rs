@@ -77,6 +77,16 @@ pub(crate) struct Briefing {
     pub(crate) records: Option<PathBuf>,
     /// The memory that it should get ready before it has any client.
     pub(crate) set_aside_bytes: usize,
+    pub(crate) seat: Seat,
+}
+
+/// Where a worker's clients run from time 0 on.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    /// None, if it may use any.
+    pub(crate) cores: Vec<usize>,
+    /// Whether it takes only what the others there leave.
+    pub(crate) gives_way: bool,
 }
 
 /// Something for one personal server to do.

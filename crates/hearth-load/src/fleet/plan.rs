@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::layout::{self, CERTIFICATE};
 use crate::cluster::process::run_to_end;
-use crate::workload::Workload;
+use crate::run::folder;
+use crate::workload::{FaultKind, Workload};
 
 /// The relays' credentials, among a plan's files.
 pub(super) const RELAY_CREDENTIALS: &str = "relay-credentials";
@@ -32,6 +33,9 @@ pub struct Recipe {
     /// Applies the workload's `scale`. The load machines are shared out among its copies.
     #[arg(long)]
     scale: bool,
+    /// Keeps the loaded history in this folder of every machine, for later runs with the same seed and machines.
+    #[arg(long, value_name = "DIR", conflicts_with = "scale")]
+    keep: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -74,7 +78,7 @@ fn tool() -> String {
     "hearth-load".into()
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Role {
     Node,
@@ -99,6 +103,8 @@ pub(crate) struct Plan {
     pub(super) text: String,
     pub(super) seed: Option<u64>,
     pub(super) scale: bool,
+    /// The folder in which every machine keeps its part of this history.
+    pub(super) kept: Option<PathBuf>,
     /// The word by which the run's processes know each other.
     pub(crate) token: String,
     first_port: u16,
@@ -121,6 +127,7 @@ impl Plan {
             text: read(&recipe.file)?,
             seed: recipe.seed,
             scale: recipe.scale,
+            kept: None,
             token: format!("{:032x}", rand::random::<u128>()),
             first_port: given.port.unwrap_or(7700),
             machines: given.machine,
@@ -130,7 +137,30 @@ impl Plan {
         plan.validate()?;
         plan.found_cluster(&made_in)?;
         plan.pack(&made_in)?;
+        if let Some(parent) = &recipe.keep {
+            plan.keep_in(&std::path::absolute(parent)?)?;
+        }
         Ok(plan)
+    }
+
+    /// Takes the cluster of the first plan that had this history and these machines.
+    fn keep_in(&mut self, parent: &Path) -> Result<()> {
+        let mut workload = self.workload()?;
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        let has_volumes = (workload.fault.iter()).any(|it| it.kind == FaultKind::Power);
+        let machines = (self.machines.iter()).map(|it| (it.role, it.address, it.workers));
+        let set_up = (Vec::from_iter(machines), self.first_port, has_volumes);
+        let kept = parent.join(folder::name(&workload, set_up));
+        let first = kept.join("first-plan.json");
+        if first.exists() {
+            let first = Self::read(Some(&first))?;
+            (self.made_in, self.files) = (first.made_in, first.files);
+        } else {
+            fs::create_dir_all(&kept).with_context(|| format!("cannot make {}", kept.display()))?;
+            self.write(&first)?;
+        }
+        self.kept = Some(kept);
+        Ok(())
     }
 
     fn validate(&self) -> Result<()> {

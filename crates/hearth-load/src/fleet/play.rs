@@ -24,8 +24,18 @@ pub(super) fn play(plan: &Plan, number: usize, abandoned: &AtomicBool) -> Result
     let machine = plan.machines.get(number.wrapping_sub(1));
     let machine = machine.with_context(|| format!("the plan has no machine {number}"))?;
     let temporary = tempfile::Builder::new().prefix("hearth-load-").tempdir()?;
-    let folder = &temporary.path().canonicalize()?;
-    plan.unpack(folder)?;
+    let kept = plan.kept.as_ref().filter(|_| machine.role != Role::Load);
+    let kept = kept.map(|it| it.join(format!("machine-{number}")));
+    let folder = kept.unwrap_or_else(|| temporary.path().into());
+    let is_new = !folder.join(steward::KEPT_MARK).exists();
+    if is_new && folder != temporary.path() && folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let folder = &folder.canonicalize()?;
+    if is_new {
+        plan.unpack(folder)?;
+    }
     let mut part = Part {
         machine: number,
         of: plan.machines.len(),
@@ -122,6 +132,9 @@ fn coordinator(plan: &Plan, copy: usize, tool: &Path, folder: &Path) -> Result<P
             .map(|url| format!("--relay={url}")),
     );
     command.args(plan.seed.map(|seed| format!("--seed={seed}")));
+    if let Some(kept) = &plan.kept {
+        command.arg("--keep").arg(kept.join("load"));
+    }
     let admin = &plan.admin_urls()[0];
     command.args(["--admin", admin]);
     if admin.starts_with("https:") {

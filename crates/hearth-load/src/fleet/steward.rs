@@ -3,7 +3,7 @@
 //! A steward listens for nothing. It calls the first coordinator, which knows who leads a group
 //! and so says which of the workload's faults fall to this machine. It ends when that call does.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use super::gather::Part;
 use super::plan::{Machine, Plan, Port, RELAY_CREDENTIALS, Role};
 use crate::check::Holdings;
 use crate::clock::{Clock, Micros};
-use crate::cluster::injector::{Blow, Disk, Injector};
+use crate::cluster::injector::{Blow, Disk, Injector, STOP_LIMIT};
 use crate::cluster::layout::{self, CERTIFICATE};
 use crate::cluster::wire::{Device, Wire};
 use crate::cluster::{self, Process, Usage, preload};
@@ -25,6 +26,9 @@ use crate::control::socket;
 use crate::gauge::{self, ServerGauge, Spent};
 use crate::run::outside::Locator;
 use crate::workload::{Fault, FaultKind, Part as Struck, Who};
+
+/// Is in a server's kept folder only while that agrees with the coordinator's.
+pub(super) const KEPT_MARK: &str = "kept";
 
 /// How often a steward looks at its process and tells of it.
 const WATCH: Duration = Duration::from_millis(100);
@@ -40,6 +44,8 @@ pub(crate) enum Cue {
     /// Time 0 is this long after the cue was sent.
     StartGauge(Micros),
     StopGauge,
+    /// The run has ended cleanly, and the next is to go on from it.
+    Keep,
 }
 
 /// How a machine's process is.
@@ -66,6 +72,8 @@ struct Steward<'a> {
     injector: Injector,
     faults: &'a [Fault],
     home: &'a Path,
+    /// The file that says that its folder may be used again.
+    mark: PathBuf,
     /// Where the process gives its metrics, and the device whose packets count as its own.
     page: Locator,
     device: Option<String>,
@@ -123,6 +131,7 @@ pub(super) fn serve(
         injector,
         faults: &faults,
         home,
+        mark: folder.join(KEPT_MARK),
         page,
         device: (machine.device.clone()).or_else(|| gauge::device_towards(coordinator)),
         gauge: None,
@@ -139,6 +148,8 @@ pub(super) fn serve(
 impl Steward<'_> {
     fn attend(&mut self, plan: &Plan, place: usize, abandoned: &AtomicBool) -> Result<()> {
         let mut chair = socket::call(&plan.chair(Port::Stewards)?.to_string())?;
+        // The coordinator has taken its own mark away too.
+        std::fs::remove_file(&self.mark).ok();
         socket::send(&mut chair, &(&plan.token, place + 1))?;
         let (mut incoming, (sender, cues)) = (chair.try_clone()?, mpsc::channel());
         std::thread::spawn(move || {
@@ -199,6 +210,11 @@ impl Steward<'_> {
             Cue::StartGauge(wait) => {
                 self.gauge = Some((self.start_gauge(wait), self.process.usage().cpu_s));
                 Ok(0)
+            }
+            Cue::Keep => {
+                self.process.signal(Signal::TERM)?;
+                self.process.wait(STOP_LIMIT);
+                Ok(std::fs::write(&self.mark, "").map(|()| 0)?)
             }
             Cue::StopGauge => {
                 let cpu_s = self.process.usage().cpu_s;

@@ -128,6 +128,9 @@ fn score_watch(
             saved.acknowledged,
             steps.peek().map_or(shut_out, |step| step.at),
         );
+        // A view that keeps no body has erased this one too.
+        let bare = (watch.bare.iter()).find(|&&(_, until)| !saved.is_post && until > start);
+        let end = bare.map_or(end, |&(from, _)| end.min(from.max(start)));
         let took = trace.online_within(start, end);
         let metric = match saved.is_post {
             true if trace.is_online(start) => Metric::NoticeMs,
@@ -212,6 +215,20 @@ mod tests {
         let (figures, violations) = story.judge();
         assert_eq!(figures[1..], [f64::INFINITY; 2]);
         assert!(violations[0].contains("did not settle"));
+    }
+
+    #[test]
+    fn giving_up_all_bodies_erases_only_what_was_retracted_before_that_ended() {
+        let erased_with = |bare| {
+            let mut story = Story::new();
+            story.trace.watches[0].steps.clear();
+            story.trace.watches[0].bare = vec![bare];
+            let [_, notice, erase] = story.judge().0;
+            assert_eq!(notice, f64::INFINITY);
+            erase
+        };
+        assert!((36_000.0..=40_000.0).contains(&erased_with((40 * SECOND, NEVER))));
+        assert_eq!(erased_with((-SECOND, 0)), f64::INFINITY);
     }
 
     #[test]

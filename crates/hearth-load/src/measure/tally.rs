@@ -39,6 +39,8 @@ pub struct Summary {
     pub unfinished: u64,
     /// The median.
     pub p50: Figure,
+    /// The 90th percentile.
+    pub p90: Figure,
     /// The 99th percentile.
     pub p99: Figure,
     /// The largest.
@@ -125,6 +127,7 @@ impl Tally {
             samples: self.samples(),
             unfinished: self.unfinished,
             p50: self.percentile(50.0),
+            p90: self.percentile(90.0),
             p99: self.percentile(99.0),
             max: self.percentile(100.0),
         }

@@ -9,18 +9,22 @@ fn write_row(f: &mut fmt::Formatter, name: &str, summary: &Summary) -> fmt::Resu
     let Summary {
         samples,
         p50,
+        p90,
         p99,
         max,
         ..
     } = summary;
-    writeln!(f, "{name:<34}{samples:>12}{p50:>11}{p99:>11}{max:>11}")
+    writeln!(
+        f,
+        "{name:<34}{samples:>12}{p50:>11}{p90:>11}{p99:>11}{max:>11}"
+    )
 }
 
 fn write_table(f: &mut fmt::Formatter, title: &str, metrics: &[MetricResult]) -> fmt::Result {
     writeln!(
         f,
-        "{title:<34}{:>12}{:>11}{:>11}{:>11}",
-        "samples", "p50", "p99", "max"
+        "{title:<34}{:>12}{:>11}{:>11}{:>11}{:>11}",
+        "samples", "p50", "p90", "p99", "max"
     )?;
     metrics.iter().try_for_each(|result| {
         let of = result.of.as_deref().unwrap_or_default();

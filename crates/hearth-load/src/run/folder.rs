@@ -3,6 +3,7 @@
 //! A kept folder is never copied, since a long history may fill most of the disk. A later run goes
 //! on from where the last one ended, so the history grows by each run's own traffic.
 
+use std::fmt::Debug;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -12,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use crate::clock::Micros;
-use crate::cluster::Spec;
 use crate::workload::{Population, Workload};
 
 /// Exists only while the folder's cluster and the tool's own files agree.
@@ -48,9 +48,9 @@ impl Folder {
     }
 
     /// The folder in `parent` for this history, which is emptied unless its last run ended cleanly.
-    pub(super) fn kept(parent: &Path, workload: &Workload, spec: &Spec) -> Result<Self> {
+    pub(super) fn kept(parent: &Path, workload: &Workload, set_up: impl Debug) -> Result<Self> {
         fs::create_dir_all(parent).with_context(|| format!("cannot make {}", parent.display()))?;
-        let path = parent.canonicalize()?.join(name(workload, spec));
+        let path = parent.canonicalize()?.join(name(workload, set_up));
         let lock = File::create(path.with_extension("lock"))?;
         lock.try_lock()
             .with_context(|| format!("another run is using {}", path.display()))?;
@@ -83,7 +83,7 @@ impl Folder {
 }
 
 /// A name that changes with anything that a loaded history depends on.
-fn name(workload: &Workload, spec: &Spec) -> String {
+pub(crate) fn name(workload: &Workload, set_up: impl Debug) -> String {
     let population = Population {
         offline_share: 0.0,
         offline_mean_s: 0.0,
@@ -91,7 +91,6 @@ fn name(workload: &Workload, spec: &Spec) -> String {
         replica_rtt_ms: 0.0,
         ..workload.population.clone()
     };
-    let set_up = [spec.proxies.is_some(), spec.volumes];
     let recipe = format!("{population:?} {:?} {set_up:?}", workload.history);
     format!(
         "seed-{}-{:.8}",

@@ -6,7 +6,7 @@
 mod copy;
 mod crew;
 mod faults;
-mod folder;
+pub(crate) mod folder;
 mod judge;
 mod logbook;
 mod meeting;
@@ -177,7 +177,13 @@ impl<'a> Run<'a> {
         );
         let mut spec = site::spec(&workload, &programs, &cores);
         let folder = match &options.keep {
-            Some(parent) => Folder::kept(parent, &workload, &spec)?,
+            Some(parent) if own_cluster && options.outside.listen.is_none() => {
+                Folder::kept(parent, &workload, [spec.proxies.is_some(), spec.volumes])?
+            }
+            Some(parent) if options.outside.plan.is_some() => Folder::kept(parent, &workload, ())?,
+            Some(_) => {
+                bail!("--keep needs the tool's own cluster and workers, or `hearth-load fleet`")
+            }
             None => Folder::temporary()?,
         };
         spec.folder = folder.path.join(&spec.folder);
@@ -260,7 +266,11 @@ impl<'a> Run<'a> {
                 bail!("--workers must be a multiple of the {copies} copies")
             }
             Some(workers) => Staffing::for_workers(&self.workload, workers / copies),
-            None => Staffing::for_cores(&self.workload, self.cores.tool_count() / copies),
+            None => Staffing::for_cores(
+                &self.workload,
+                self.cores.tool_count() / copies,
+                self.cores.pinned() && copies == 1,
+            ),
         };
         staffing.homes = self
             .folder
@@ -319,6 +329,7 @@ impl<'a> Run<'a> {
                 roots: self.roots.clone(),
                 records: keeps_records.then(|| folder.join(format!("homes-{}", worker + 1))),
                 set_aside_bytes,
+                seat: staffing.seat(worker, &self.cores.tool),
             };
             crew.send(worker, Command::Brief(Box::new(briefing)));
         }
@@ -348,10 +359,8 @@ impl<'a> Run<'a> {
         let busy_loops = self.start_busy_loops()?;
         let before = self.usages();
         let zero = self.clock.now() + NOTICE + head_starts.into_iter().fold(0, Micros::max);
-        if self.cluster.is_none() {
-            let (zero_s, group) = (outside::unix_s(self.clock, zero), groups[0]);
-            eprintln!("time 0 is {zero_s:.3}, and group 1 is {group}");
-        }
+        let (zero_s, group) = (outside::unix_s(self.clock, zero), groups[0]);
+        eprintln!("time 0 is {zero_s:.3}, and group 1 is {group}");
         let quiet = zero + faults::quiet_time(&self.workload);
         let mut faults = Faults::new(&self.workload, groups, self.clock, zero);
         self.gauges = Some(Gauges::start(
@@ -459,15 +468,14 @@ impl<'a> Run<'a> {
 
     /// Leaves a kept folder ready for the next run, if this one settled.
     fn keep(&mut self, mut copies: Vec<Copy>) -> Result<()> {
-        let (Some(_), Some(cluster), Some(copy)) =
-            (&self.options.keep, &mut self.cluster, copies.pop())
-        else {
+        let (Some(_), Some(copy)) = (&self.options.keep, copies.pop()) else {
             return Ok(());
         };
         if !self.report.meets_requirements() || copy.is_unsettled() {
             return Ok(());
         }
-        cluster.stop()?;
+        self.cluster.iter_mut().try_for_each(Cluster::stop)?;
+        self.stewards.iter().try_for_each(Stewards::keep)?;
         let home_workers = copy.world.workers();
         copy.world.keep(&self.folder.path.join(WORLD_FILE))?;
         self.folder.seal(&Manifest {

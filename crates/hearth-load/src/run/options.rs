@@ -15,7 +15,7 @@ pub struct Options {
     #[arg(long, value_name = "OUT.json")]
     pub report: Option<PathBuf>,
     /// Keeps the loaded history in this folder, for later runs with the same seed.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["nodes", "listen"])]
+    #[arg(long, value_name = "DIR")]
     pub keep: Option<PathBuf>,
     /// Makes the groups private.
     #[arg(long)]

@@ -5,7 +5,7 @@
 use foldhash::HashMap;
 
 use crate::clock::NEVER;
-use crate::control::ReaderPlan;
+use crate::control::{ReaderPlan, Seat};
 use crate::plan::SAMPLED_READERS;
 use crate::population::Group;
 use crate::workload::{Homes, Mode, Workload};
@@ -25,6 +25,9 @@ const LEAST_CROWD_PER_WORKER: usize = 400;
 /// A group's crowd is dealt out this many at a time.
 const CROWD_TOGETHER: usize = 50;
 
+/// With fewer cores than this, all workers share them all.
+const LEAST_CORES_FOR_SEATS: usize = 4;
+
 /// How many workers host each kind of client. They are numbered in this order.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Staffing {
@@ -33,11 +36,13 @@ pub(super) struct Staffing {
     crowd: usize,
     /// For cold readers that soon leave. Joining takes eight turns, and among busy timed readers each would be late.
     visitors: usize,
+    /// Whether each worker of timed readers has a core to itself, but for the crowd.
+    has_seats: bool,
 }
 
 impl Staffing {
-    /// For workers on this machine.
-    pub(super) fn for_cores(workload: &Workload, cores: usize) -> Self {
+    /// For workers on this machine, which may have these cores to themselves.
+    pub(super) fn for_cores(workload: &Workload, cores: usize, are_own: bool) -> Self {
         let workers = |clients: usize, least: usize, cores: usize| {
             clients
                 .div_ceil(least)
@@ -46,8 +51,18 @@ impl Staffing {
         };
         // Few of any kind are busy all the time, so together they may outnumber the cores.
         let (readers, crowd) = count_readers(workload);
+        // Connected servers need every core, and without a crowd nobody would use what timed readers leave.
+        let has_seats = are_own
+            && cores >= LEAST_CORES_FOR_SEATS
+            && crowd >= LEAST_CROWD_PER_WORKER
+            && workload.population.homes == Homes::OnDemand;
         // One that needs less than its fair share of a core is not kept waiting, and timed readers must not be.
-        let readers = workers(readers, LEAST_READERS_PER_WORKER, cores + cores / 4);
+        // With seats it is the crowd's workers that must be small, to fit in what timed readers leave.
+        let (for_readers, for_crowd) = match has_seats {
+            true => (cores * 5 / 8, cores + cores / 4),
+            false => (cores + cores / 4, cores * 2 / 3),
+        };
+        let readers = workers(readers, LEAST_READERS_PER_WORKER, for_readers);
         Self {
             homes: workers(
                 workload.population.personal_servers as usize,
@@ -58,12 +73,13 @@ impl Staffing {
                 },
             ),
             readers,
-            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, cores * 2 / 3),
+            crowd: workers(crowd, LEAST_CROWD_PER_WORKER, for_crowd),
             visitors: workers(
                 visitors_at_once(workload),
                 LEAST_READERS_PER_WORKER,
                 readers,
             ),
+            has_seats,
         }
     }
 
@@ -93,11 +109,33 @@ impl Staffing {
             readers: rest - crowd,
             crowd,
             visitors: 0,
+            has_seats: false,
         }
     }
 
     pub(super) fn total(self) -> usize {
         self.homes + self.readers + self.crowd + self.visitors
+    }
+
+    /// Where a worker runs from time 0 on, of the tool's `cores`.
+    ///
+    /// Timed readers would each have a machine, so they never wait for a storm's servers, and the crowd gives way to
+    /// them. What they leave is the crowd's, so a storm cannot starve that either. See `journal/tool-delays.md`.
+    pub(super) fn seat(self, worker: usize, cores: &[usize]) -> Seat {
+        let Some((timed, others)) = cores
+            .split_at_checked(self.readers)
+            .filter(|_| self.has_seats)
+        else {
+            return Seat::default();
+        };
+        let place = worker.checked_sub(self.homes);
+        let (cores, gives_way) = match place.filter(|it| *it < self.readers + self.crowd) {
+            Some(place) if place < self.readers => (&timed[place..=place], false),
+            Some(_) => (cores, true),
+            None => (others, false),
+        };
+        let cores = cores.to_vec();
+        Seat { cores, gives_way }
     }
 
     /// Each worker's readers. A kind that has no workers shares those of the kind before it.
@@ -150,6 +188,32 @@ mod tests {
     use crate::plan::{World, draw_readers};
 
     #[test]
+    fn on_the_worst_day_timed_readers_share_their_cores_only_with_the_crowd_which_gives_way() {
+        let workload =
+            Workload::parse(include_str!("../../../../workloads/worst-day.toml")).unwrap();
+        let (cores, staffing) = (
+            Vec::from_iter(19..32),
+            Staffing::for_cores(&workload, 13, true),
+        );
+        let seats = Vec::from_iter((0..staffing.total()).map(|it| staffing.seat(it, &cores)));
+        for timed in &seats[staffing.homes..][..staffing.readers] {
+            let sharers = seats.iter().filter(|it| it.cores.contains(&timed.cores[0]));
+            assert_eq!(sharers.filter(|it| !it.gives_way).count(), 1);
+        }
+        assert!(seats.iter().all(|it| !it.cores.is_empty()));
+        assert_eq!(
+            seats.iter().filter(|it| it.gives_way).count(),
+            staffing.crowd
+        );
+        assert!(
+            Staffing::for_cores(&workload, 13, false)
+                .seat(9, &cores)
+                .cores
+                .is_empty()
+        );
+    }
+
+    #[test]
     fn every_reader_is_dealt_and_the_crowd_keeps_apart_if_workers_allow() {
         let workload = include_str!("../../../../workloads/small/readers.toml");
         let (workload, folder) = (
@@ -162,7 +226,7 @@ mod tests {
         for count in 1..20 {
             for (staffing, is_too_few) in [
                 (Staffing::for_workers(&workload, count), count < 4),
-                (Staffing::for_cores(&workload, count), false),
+                (Staffing::for_cores(&workload, count, true), false),
             ] {
                 let hands = staffing.deal(&plans);
                 assert_eq!(hands.concat().len(), plans.len());

@@ -161,6 +161,12 @@ impl Stewards {
         self.ask(0..self.links.len(), Cue::StopGauge);
     }
 
+    /// Has each steward stop its server, and leave its folder for the next run.
+    pub(super) fn keep(&self) -> Result<()> {
+        let answers = self.ask(0..self.links.len(), Cue::Keep);
+        answers.into_iter().try_for_each(|answer| answer.map(drop))
+    }
+
     /// Each process's last bulletin, and each node's bytes on disk.
     fn weigh(&self) -> Vec<(Bulletin, Option<u64>)> {
         let mut disks = self.ask(0..self.nodes(), Cue::WeighDisk).into_iter();

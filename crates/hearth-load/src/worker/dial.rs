@@ -11,10 +11,9 @@ use futures_util::future::BoxFuture;
 use hearth_client::{Address, Config, Connection, Dial, Network, Stream, Tcp, tls_provider};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
-use tokio::runtime::Handle;
 use tokio_util::io::InspectReader;
 
-use super::shape::{Throttle, delay_on, shape};
+use super::transit::{Throttle, Transit};
 
 /// Each worker dials from this many loopback addresses, since one has too few ports.
 const SOURCES: u32 = 64;
@@ -71,29 +70,15 @@ impl Servers {
         self.network.clone()
     }
 
-    /// What opens the sockets of one worker's client.
-    pub(super) fn dialer(
-        &self,
-        worker: u32,
-        client: u32,
-        round_trip: Duration,
-        throttle: Option<Throttle>,
-        meter: Meter,
-    ) -> Dialer {
+    /// The address that one worker's client dials from.
+    pub(super) fn source(&self, worker: u32, client: u32) -> Option<IpAddr> {
         let source = Ipv4Addr::new(
             127,
             1 + (worker >> 8) as u8,
             worker as u8,
             1 + (client % SOURCES) as u8,
         );
-        let source = self.on_loopback.then_some(IpAddr::V4(source));
-        Dialer {
-            source,
-            round_trip,
-            throttle,
-            meter,
-            keeper: None,
-        }
+        self.on_loopback.then_some(IpAddr::V4(source))
     }
 
     /// What trusts them, if any has TLS.
@@ -124,14 +109,14 @@ impl From<Way> for Connection {
     }
 }
 
+/// What opens one client's sockets.
 #[derive(Clone)]
 pub(super) struct Dialer {
-    source: Option<IpAddr>,
+    pub(super) source: Option<IpAddr>,
     pub(super) round_trip: Duration,
-    throttle: Option<Throttle>,
+    pub(super) throttle: Option<Throttle>,
     pub(super) meter: Meter,
-    /// Another thread, on which the link's delays are kept.
-    pub(super) keeper: Option<Handle>,
+    pub(super) transit: Transit,
 }
 
 impl Dialer {
@@ -153,13 +138,11 @@ impl Dial for Dialer {
         let (this, socket) = (self.clone(), self.connect(address));
         Box::pin(async move {
             let (socket, one_way) = (socket.await?, this.round_trip / 2);
-            Ok(match this.keeper {
-                _ if one_way.is_zero() && this.throttle.is_none() => this.meter.on(socket),
-                Some(keeper) => this
-                    .meter
-                    .on(delay_on(&keeper, socket, one_way, this.throttle)?),
-                None => this.meter.on(shape(socket, one_way, this.throttle)),
-            })
+            if one_way.is_zero() && this.throttle.is_none() {
+                return Ok(this.meter.on(socket));
+            }
+            let link = this.transit.add(socket, one_way, this.throttle)?;
+            Ok(this.meter.on(link))
         })
     }
 }
@@ -172,27 +155,25 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_thin_line_is_as_thin_for_a_reader_that_is_timed() {
+    async fn a_line_without_a_round_trip_is_still_thin() {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = format!("ws://{}", listener.local_addr().unwrap());
-        for keeper in [None, Some(Handle::current())] {
-            let start = Instant::now();
-            let throttle = Throttle {
-                bytes_per_second: 100_000.0,
-                until: Arc::new((start + Duration::from_secs(600)).into()),
-            };
-            let dialer = Dialer {
-                source: None,
-                round_trip: Duration::ZERO,
-                throttle: Some(throttle),
-                meter: Meter::default(),
-                keeper,
-            };
-            let mut near = dialer.dial(&address.parse().unwrap()).await.unwrap();
-            let (mut far, _) = listener.accept().await.unwrap();
-            far.write_all(&[1; 5_000]).await.unwrap();
-            near.read_exact(&mut [0; 5_000]).await.unwrap();
-            assert!(start.elapsed() >= Duration::from_millis(50));
-        }
+        let start = Instant::now();
+        let throttle = Throttle {
+            bytes_per_second: 100_000.0,
+            until: Arc::new((start + Duration::from_secs(600)).into()),
+        };
+        let dialer = Dialer {
+            source: None,
+            round_trip: Duration::ZERO,
+            throttle: Some(throttle),
+            meter: Meter::default(),
+            transit: Transit::default(),
+        };
+        let mut near = dialer.dial(&address.parse().unwrap()).await.unwrap();
+        let (mut far, _) = listener.accept().await.unwrap();
+        far.write_all(&[1; 5_000]).await.unwrap();
+        near.read_exact(&mut [0; 5_000]).await.unwrap();
+        assert!(start.elapsed() >= Duration::from_millis(50));
     }
 }

@@ -37,6 +37,7 @@ pub(super) struct Homes {
 
 impl Homes {
     pub(super) fn new(shared: &Rc<Shared>) -> Self {
+        shared.has_homes.set(true);
         let people = Rc::new(People::draw(
             shared.briefing.seed,
             &shared.briefing.population,

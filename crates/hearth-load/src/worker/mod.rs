@@ -6,17 +6,16 @@
 mod crowd;
 mod dial;
 mod first_view;
-mod held;
 mod home;
 mod homes;
 mod lanes;
 mod pacer;
 mod reader;
 mod records;
-mod shape;
 mod shared;
 mod specimen;
 mod system;
+mod transit;
 
 use std::io::{BufReader, Write};
 use std::net::TcpStream;
@@ -166,6 +165,7 @@ async fn serve(
             }
             Command::Start { zero, end } => {
                 gauge = Some(shared.start_gauge(zero));
+                system::take_seat(&shared.briefing.seat);
                 homes.iter_mut().for_each(|homes| homes.start(zero, end));
                 readers.start(&shared, zero, end);
             }

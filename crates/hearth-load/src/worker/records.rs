@@ -62,6 +62,8 @@ impl Records {
     }
 
     pub(super) fn keep(&self, path: &Path) -> Result<()> {
+        // A worker on another machine has yet to make the folder.
+        path.parent().map(fs::create_dir_all).transpose()?;
         Ok(postcard::to_io(&self.kept, BufWriter::new(File::create(path)?))?.flush()?)
     }
 

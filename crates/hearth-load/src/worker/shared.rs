@@ -1,6 +1,6 @@
 //! What all the clients of one worker share. They run on one thread, so nothing is locked.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::mpsc::Sender;
 use std::time::{Duration, SystemTime};
@@ -9,16 +9,14 @@ use anyhow::Result;
 use hearth_client::Config;
 use hearth_core::GroupId;
 use rand::Rng;
-use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::crowd::Crowd;
-use super::dial::{Meter, Servers, Way};
+use super::dial::{Dialer, Meter, Servers, Way};
 use super::home::SealedCopy;
 use super::records::Records;
-use super::shape::Throttle;
-use super::system::Slice;
+use super::transit::{Throttle, Transit};
 use crate::check::Record;
 use crate::clock::{Clock, Micros};
 use crate::control::{Briefing, Clients, Notice, socket};
@@ -30,16 +28,21 @@ use crate::workload::Homes;
 /// Notices wait this long for company. They carry their own times, so no figure depends on it.
 const NOTICE_DELAY: Duration = Duration::from_millis(4);
 
+/// The same in a worker that has only readers, whose notices the planner does not wait for.
+const READERS_NOTICE_DELAY: Duration = Duration::from_millis(100);
+
 pub(super) struct Shared {
     pub(super) briefing: Briefing,
     pub(super) clock: Clock,
+    /// Whether it has personal servers, from whose verdicts the planner draws its targets.
+    pub(super) has_homes: Cell<bool>,
     pub(super) groups: OnceCell<Vec<GroupId>>,
     pub(super) records: RefCell<Records>,
     pub(super) commons: RefCell<super::home::Commons>,
     nodes: Servers,
     relays: Option<Servers>,
     crowd: RefCell<Weak<RefCell<Crowd>>>,
-    keeper: OnceCell<Handle>,
+    transit: Transit,
     notices: RefCell<Vec<u8>>,
     has_notices: Notify,
     /// Duplicates from storms' queues, on their way to their carriers.
@@ -74,13 +77,14 @@ impl Shared {
             records: RefCell::new(Records::open(
                 briefing.seed,
                 briefing.private,
-                briefing.records.as_deref(),
+                (briefing.records.as_deref()).filter(|_| briefing.earlier_runs > 0),
             )?),
             briefing,
             clock,
+            has_homes: Cell::new(false),
             groups: OnceCell::new(),
             crowd: RefCell::default(),
-            keeper: OnceCell::new(),
+            transit: Transit::default(),
             notices: RefCell::default(),
             has_notices: Notify::new(),
             copies,
@@ -121,7 +125,13 @@ impl Shared {
                 throttle,
             ),
         };
-        let dialer = servers.dialer(worker, rng.random(), round_trip, throttle, meter);
+        let dialer = Dialer {
+            source: servers.source(worker, rng.random()),
+            round_trip,
+            throttle,
+            meter,
+            transit: self.transit.clone(),
+        };
         let config = Config {
             seed: rng.random(),
             host: Some(host),
@@ -151,23 +161,6 @@ impl Shared {
         })?;
         self.crowd.replace(Rc::downgrade(&crowd));
         Ok(crowd)
-    }
-
-    /// The thread that keeps the delays of this worker's timed readers, for as long as it runs.
-    pub(super) fn keeper(&self) -> Result<Handle> {
-        if let Some(keeper) = self.keeper.get() {
-            return Ok(keeper.clone());
-        }
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        let keeper = self.keeper.get_or_init(|| runtime.handle().clone());
-        let keep = move || {
-            Slice::Helper.take();
-            runtime.block_on(std::future::pending::<()>());
-        };
-        std::thread::Builder::new()
-            .name("delays".into())
-            .spawn(keep)?;
-        Ok(keeper.clone())
     }
 
     /// Something that was `due` has just been done.
@@ -225,7 +218,12 @@ impl Shared {
     pub(super) async fn send_notices(&self) {
         loop {
             self.has_notices.notified().await;
-            tokio::time::sleep(NOTICE_DELAY).await;
+            tokio::time::sleep(if self.has_homes.get() {
+                NOTICE_DELAY
+            } else {
+                READERS_NOTICE_DELAY
+            })
+            .await;
             self.flush_notices();
         }
     }

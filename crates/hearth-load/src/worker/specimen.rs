@@ -49,6 +49,7 @@ impl Specimen {
     pub fn start(server: &str, host: PublicKey, groups: &[GroupId]) -> Result<Self> {
         let briefing = Briefing {
             set_aside_bytes: 0,
+            seat: Default::default(),
             worker: 0,
             seed: 1,
             earlier_runs: 0,

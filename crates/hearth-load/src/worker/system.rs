@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use crate::control::Seat;
+
 /// The most that a worker sets aside. The allocator keeps a block of this size for later use.
 const MOST_SET_ASIDE_BYTES: usize = 896 << 20;
 
@@ -39,6 +41,16 @@ pub(super) fn set_aside(size_bytes: usize) {
 
 #[cfg(not(target_os = "linux"))]
 pub(super) fn set_aside(_: usize) {}
+
+/// Moves the calling thread to its seat.
+pub(super) fn take_seat(seat: &Seat) {
+    /// Beside a busy thread, one that is this much nicer gets a seventh of the core.
+    const GIVING_WAY: i32 = 8;
+    let _ = crate::cluster::cores::pin(&seat.cores);
+    if seat.gives_way {
+        let _ = rustix::process::nice(GIVING_WAY);
+    }
+}
 
 /// How long a thread keeps a core that others want. One that wakes cuts short any with a longer slice.
 #[derive(Clone, Copy)]

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
+use std::path::PathBuf;
 use std::process::{Command, Output};
 use std::time::Duration;
 
@@ -94,6 +95,44 @@ fn one_command_runs_two_copies_with_faults_and_gathers_their_reports() {
     let partial = fleet(&bench, "gather out/machine-5.json out/machine-6.json");
     assert!(last_line(&partial).starts_with("INCOMPLETE"));
     assert_eq!(partial.status.code(), Some(1));
+}
+
+#[test]
+fn a_kept_history_serves_the_next_run_and_is_loaded_again_after_one_that_did_not_end() {
+    let bench = Bench::new();
+    let folder = bench.folder.path();
+    let _claim = write_machines(&bench, &["node", "node", "node", "relay", "load", "load"]);
+    let mut workload: toml::Table = small("silence").parse().unwrap();
+    workload.retain(|key, _| key != "fault" && key != "check");
+    workload["duration_s"] = 2.into();
+    let workload = workload.to_string() + "[[history]]\ncount = 500\nmix = { post = 1 }\n";
+    fs::write(folder.join("workload.toml"), workload).unwrap();
+    let run = || {
+        let words = "run workload.toml --machines machines.toml --keep kept --out out";
+        assert_eq!(
+            last_line(&fleet(&bench, words)),
+            "PASS: 1 of 1 reports passed"
+        );
+        let report = fs::read(folder.join("out/machine-5.report.json")).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        (
+            number(&report["earlier_runs"]),
+            number(&report["promises"][0]["entries"]),
+        )
+    };
+    let (first, second) = (run(), run());
+    assert_eq!([first.0, second.0], [0.0, 1.0]);
+    assert!(second.1 > first.1 && first.1 > 500.0);
+
+    // A run that does not end leaves no marks.
+    let folder_in = |path: PathBuf| {
+        let mut all = fs::read_dir(path).unwrap().map(|it| it.unwrap().path());
+        all.find(|it| it.is_dir()).unwrap()
+    };
+    let kept = folder_in(folder.join("kept"));
+    (1..=4).for_each(|it| fs::remove_file(kept.join(format!("machine-{it}/kept"))).unwrap());
+    fs::remove_file(folder_in(kept.join("load")).join("kept.json")).unwrap();
+    assert_eq!(run().0, 0.0);
 }
 
 #[test]

@@ -35,9 +35,14 @@ impl Catalog {
     /// Whether the bodies that were cached for `shard` in `epoch` still count, since no recovery can have
     /// lost a retraction of theirs.
     pub fn keeps_bodies(&self, shard: ShardId, epoch: u64) -> bool {
+        self.whole_since(shard) <= epoch
+    }
+
+    /// The epoch since whose start `shard` cannot have lost an entry.
+    pub fn whole_since(&self, shard: ShardId) -> u64 {
         match &self.sparing {
-            Some((since, emptied)) => *emptied.get(&shard).unwrap_or(since) <= epoch,
-            None => self.epoch <= epoch,
+            Some((since, emptied)) => *emptied.get(&shard).unwrap_or(since),
+            None => self.epoch,
         }
     }
 

@@ -41,6 +41,19 @@ pub enum Task {
         /// The bytes that were proposed.
         command: Bytes,
     },
+    /// The same for a command that is not yet committed. Not even an unagreed reader may see it
+    /// before a [`Task::Commit`]. If it is replaced instead, a [`Task::Rewind`] or a snapshot follows.
+    ApplyEarly {
+        /// Its place in the shard's log.
+        index: u64,
+        /// The bytes that were proposed.
+        command: Bytes,
+    },
+    /// The commands that were given early are committed up to here. This may pass tasks of any other kind.
+    Commit {
+        /// The place of the last.
+        index: u64,
+    },
     /// Stop hiding the results up to here. Each command gets one, after its [`Report::Reached`], so
     /// this may pass tasks of any other kind.
     Show {
@@ -106,11 +119,25 @@ pub enum Task {
     Weigh,
     /// Go back to the state that is on disk, as a restart would, and report [`Report::Reopened`].
     Reopen,
+    /// The same for a sound state, which has had a command that will never be committed.
+    Rewind,
     /// As [`Task::MakeRoom`], but keep the state's files for the operator, and `log` beside them.
     SetAside {
         /// The items that follow the state, if there are any.
         log: Bytes,
     },
+}
+
+impl Task {
+    /// The index and the bytes of the command that it applies, early or not.
+    pub fn command(&self) -> Option<(u64, &Bytes)> {
+        match self {
+            Self::Apply { index, command } | Self::ApplyEarly { index, command } => {
+                Some((*index, command))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The results that a replica has reached, by one place in its log.
@@ -173,7 +200,7 @@ pub enum Report {
     /// The answer to [`Task::Weigh`]: at most how many bytes the disk would gain if the state were
     /// erased, and the snapshot that has begun to come were whole.
     Weighed(u64),
-    /// The answer to [`Task::Reopen`]: the flushed index, unless the state is still damaged.
+    /// The answer to [`Task::Reopen`] or [`Task::Rewind`]: the flushed index, unless the state is still damaged.
     Reopened(Option<u64>),
 }
 
@@ -234,6 +261,8 @@ pub struct Route {
     /// Whether it follows a leader, and is a second or more behind in applying what is committed, or
     /// its disk cannot take what the leader has.
     pub lags: bool,
+    /// Whether it is behind, and takes nothing more until its disk has room.
+    pub waits_for_room: bool,
 }
 
 impl Route {

@@ -107,7 +107,9 @@ impl Keeper {
             }
             Task::Show { .. } | Task::Sum { .. } => None,
             Task::Weigh => Some(Report::Weighed(0)),
-            Task::Reopen => Some(Report::Reopened(None)),
+            Task::ApplyEarly { .. } | Task::Commit { .. } | Task::Rewind | Task::Reopen => {
+                Some(Report::Reopened(None))
+            }
             Task::Discard | Task::MakeRoom | Task::SetAside { .. } => {
                 self.restore(host, encode(&(0_u64, Catalog::default())));
                 self.write(host);

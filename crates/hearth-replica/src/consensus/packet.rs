@@ -12,7 +12,7 @@ use super::Mark;
 use super::log::{self, Position, kind};
 use super::members::{Members, ReplicaId};
 use super::neighbours::Interest;
-use super::replica::Lineage;
+use super::replica::{EarlyVote, Lineage};
 use super::trips::Timing;
 use super::witness::Testimony;
 use crate::{NodeId, catalog};
@@ -40,6 +40,23 @@ impl Packet {
     /// About how large this is when encoded.
     pub fn size_bytes(&self) -> usize {
         100 + self.messages.iter().map(Message::size_bytes).sum::<usize>()
+    }
+
+    /// Whether it brings items for a log.
+    pub fn has_items(&self) -> bool {
+        let has_items =
+            |it: &_| matches!(it, Message::Shard(_, Body::Raft(raft)) if !raft.items.is_empty());
+        self.messages.iter().any(has_items)
+    }
+
+    /// Whether it only confirms reads, so that no edit waits for it.
+    pub fn can_wait(&self) -> bool {
+        let can_wait = |it: &_| match it {
+            Message::Shard(_, Body::Read { .. } | Body::Confirmed { .. }) => true,
+            Message::Shard(_, Body::Raft(raft)) => raft.confirms_a_read(),
+            _ => false,
+        };
+        !self.messages.is_empty() && self.messages.iter().all(can_wait)
     }
 }
 
@@ -142,6 +159,8 @@ pub(super) enum Body {
         found: Option<u64>,
     },
     Results(Results),
+    /// For the leader that made an item, which may not have committed it yet.
+    EarlyVote(EarlyVote),
 }
 
 impl Body {
@@ -151,6 +170,7 @@ impl Body {
             Self::Raft(RaftMessage { term, .. })
             | Self::Notice(Notice { term, .. })
             | Self::Results(Results { term, .. })
+            | Self::EarlyVote(EarlyVote { term, .. })
             | Self::Resigned(term)
             | Self::Read { term, .. }
             | Self::Confirmed { term, .. }
@@ -301,6 +321,12 @@ const RAFT_TYPES: [MessageType; 9] = [
 ];
 
 impl RaftMessage {
+    fn confirms_a_read(&self) -> bool {
+        use MessageType::{MsgHeartbeat, MsgHeartbeatResponse};
+        let kind = RAFT_TYPES.get(usize::from(self.kind));
+        matches!(kind, Some(MsgHeartbeat | MsgHeartbeatResponse)) && !self.context.is_empty()
+    }
+
     pub(super) fn from_raft(message: eraftpb::Message) -> Option<Self> {
         Some(Self {
             kind: RAFT_TYPES.iter().position(|t| *t == message.msg_type)? as u8,

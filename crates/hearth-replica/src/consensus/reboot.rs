@@ -22,6 +22,9 @@ use super::writer::key;
 use crate::NodeId;
 use crate::catalog::Duty;
 
+/// Some starts of nodes, each by its random name.
+pub type Starts = BTreeSet<(NodeId, u64)>;
+
 impl Consensus {
     /// Has each replica give up its identity, unless it votes alone.
     pub(super) fn doubt_disk(&mut self) {
@@ -106,6 +109,18 @@ impl Consensus {
         nodes.filter(|it| self.host.is_present(*it)).collect()
     }
 
+    /// Whom the operator's word must name for each shard: the [awaited](Self::awaited) nodes, and the empty ones
+    /// that hold up a survey here. A rebooted node cannot name one that got its place after that node's log ends.
+    pub fn to_excuse(&self) -> BTreeMap<ShardId, BTreeSet<NodeId>> {
+        let mut all = self.awaited();
+        for (shard, replica) in &self.replicas {
+            for node in replica.empty_voters(&self.host) {
+                all.entry(*shard).or_default().insert(node);
+            }
+        }
+        all
+    }
+
     /// Whether the disk is in doubt for no reason but a reboot.
     pub fn has_only_rebooted(&self) -> bool {
         let catalog = self.replicas.get(&ShardId::CATALOG);
@@ -119,9 +134,27 @@ impl Consensus {
         self.host.writer.put(key::NODE, &self.record);
     }
 
+    /// The starts of this node and of those that it hears.
+    pub fn starts(&self) -> Starts {
+        let (host, witness) = (&self.host, &self.record.witness);
+        let peers = host.peers.all.keys().filter(|it| host.is_present(**it));
+        let peers = peers.filter_map(|it| Some((*it, witness.nonce_of(*it)?)));
+        peers.chain([(host.node, witness.nonce())]).collect()
+    }
+
     /// Takes the operator's word that these shards may go on without hearing from these nodes. It
     /// lapses within seconds for a shard that cannot.
-    pub fn excuse(&mut self, absent: &BTreeMap<ShardId, BTreeSet<NodeId>>) {
+    ///
+    /// The word vouches only for these `starts`, since any other may be from an image. It is void if this node is of
+    /// another or hears one. Says whether it holds.
+    pub fn excuse(
+        &mut self,
+        absent: &BTreeMap<ShardId, BTreeSet<NodeId>>,
+        starts: &Starts,
+    ) -> bool {
+        if !self.starts().is_subset(starts) {
+            return false;
+        }
         for (shard, nodes) in absent {
             if self.lone_shards().any(|it| it == *shard) && self.unheard_nodes().is_subset(nodes) {
                 self.witnesses.extend(nodes);
@@ -131,6 +164,7 @@ impl Consensus {
                 self.touched.insert(*shard);
             }
         }
+        true
     }
 
     /// Tells the operator whom this node waits for, whenever that changes.

@@ -171,6 +171,16 @@ impl Witness {
         }
     }
 
+    /// The nonce of this node's present run.
+    pub(super) fn nonce(&self) -> u64 {
+        self.present().nonce
+    }
+
+    /// That of the run of `peer` that was last believed.
+    pub(super) fn nonce_of(&self, peer: NodeId) -> Option<u64> {
+        (self.guests.get(&peer).or(self.peers.get(&peer))).map(|it| it.nonce)
+    }
+
     /// The peers that this node remembers.
     pub(super) fn peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied()

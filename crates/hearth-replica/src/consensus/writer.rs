@@ -3,7 +3,7 @@
 //! Jobs are numbered. Whatever must not be said before a change is durable waits for the number
 //! that [`Writer::push`] gave.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hearth_store::ShardId;
@@ -140,6 +140,10 @@ impl Writer {
         !self.changes.is_empty()
     }
 
+    pub(super) fn has_work(&self) -> bool {
+        self.has_changes() || self.reclaim || self.look || !self.loads.is_empty()
+    }
+
     /// Whether the next job has more than votes for results. Every edit waits for one of those, so they go alone.
     pub(super) fn has_progress(&self) -> bool {
         let is_vote = |it: &Change| matches!(it, Change::Put(key, _) if key::is_of_results(*key));
@@ -156,7 +160,7 @@ impl Writer {
 
     /// The next job, if there is work. The caller has checked [`Writer::can_start`].
     pub(super) fn start(&mut self, now_ms: u64) -> Option<Job> {
-        if !(self.has_changes() || self.reclaim || self.look) && self.loads.is_empty() {
+        if !self.has_work() {
             return None;
         }
         let count = self.loads.len().min(MAX_LOADS_PER_JOB);
@@ -168,8 +172,13 @@ impl Writer {
             size_bytes: std::mem::take(&mut self.waiting_bytes),
             loads: loads.clone(),
         });
+        // A job is kept whole or not at all, so only each key's last value matters.
+        let (mut changes, mut keys) = (std::mem::take(&mut self.changes), BTreeSet::new());
+        changes.reverse();
+        changes.retain(|it| !matches!(it, Change::Put(key, _) if !keys.insert(*key)));
+        changes.reverse();
         Some(Job {
-            changes: std::mem::take(&mut self.changes),
+            changes,
             loads,
             reclaim: std::mem::take(&mut self.reclaim),
             ..Job::default()

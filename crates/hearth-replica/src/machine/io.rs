@@ -55,6 +55,9 @@ pub trait Listener: Send + Sync {
     fn checkpointed(&self, _: ShardId, _: &Checkpointed) {}
     /// The shard's state was erased or replaced.
     fn replaced(&self, _: ShardId) {}
+    /// The shard's state goes back to its checkpoint, as at a restart, and will have the same entries again.
+    /// This is said both before and after, in place of [`Self::before_replace`] and [`Self::replaced`].
+    fn rewinding(&self, _: ShardId) {}
 }
 
 /// What came of a task.

@@ -135,9 +135,13 @@ impl Machine {
         helper: Helper,
         pause: Pause,
     ) -> Result<Outcome, Error> {
+        let is_early = matches!(task, Task::ApplyEarly { .. });
         let job = match task {
-            Task::Apply { index, command } => {
-                shard.hide_command(index);
+            Task::Apply { index, command } | Task::ApplyEarly { index, command } => {
+                match is_early {
+                    true => shard.hide_early_command(index),
+                    false => shard.hide_command(index),
+                }
                 // A short log's posts are mostly in memory.
                 let is_long = shard.log_bytes() >= self.budget.cache_bytes as u64 / 8;
                 let applied = apply::apply(shard, &command, is_long.then_some(helper), pause)?;
@@ -160,6 +164,10 @@ impl Machine {
                 return Ok(replica
                     .lock()
                     .show((index, is_agreed), token, &*self.listener));
+            }
+            Task::Commit { index } => {
+                shard.note_committed(index);
+                return Ok(Outcome::Done);
             }
             Task::Sum { index } => {
                 replica.lock().report_reached(index, &*self.listener);
@@ -192,6 +200,7 @@ impl Machine {
             },
             Task::Weigh => Job::Weigh,
             Task::Reopen => Job::Reopen,
+            Task::Rewind => Job::Rewind,
             Task::Discard => Job::Discard(Fate::Left),
             Task::MakeRoom => Job::Discard(Fate::Erased),
             Task::SetAside { log } => Job::Discard(Fate::SetAside(log)),
@@ -199,7 +208,7 @@ impl Machine {
         // The shard's next task may be for the new state, so that must be in place by then.
         let replaces = matches!(
             job,
-            Job::Discard(_) | Job::Reopen | Job::Import { last: true, .. }
+            Job::Discard(_) | Job::Reopen | Job::Rewind | Job::Import { last: true, .. }
         );
         let mut jobs = self.jobs.lock();
         jobs.push_back((id, job));
@@ -216,7 +225,7 @@ impl Machine {
         self.replica(shard).lock().shard.group(group)
     }
 
-    /// A reader that also sees what no majority has confirmed. No client may be told what it reads.
+    /// A reader that also sees what is committed, but no majority has confirmed. No client may be told what it reads.
     pub fn unagreed_group(&self, shard: ShardId, group: GroupId) -> Result<GroupReader, Error> {
         self.shard(shard).unagreed_group(group)
     }

@@ -26,6 +26,8 @@ pub(super) struct Replica {
     reported_flaw: bool,
     /// Whether its bad blocks were mended, or written off, only after one had stopped it.
     pub(super) is_mended: bool,
+    /// Whether it is sound, and is being reopened only to drop a command that was replaced.
+    pub(super) is_rewinding: bool,
     /// The nodes that lack its bad blocks, if those were written off while another was away.
     pub(super) lacking: Option<Vec<NodeId>>,
 }
@@ -41,6 +43,7 @@ impl Replica {
             reported_damage: false,
             reported_flaw: false,
             is_mended: false,
+            is_rewinding: false,
             lacking: None,
         };
         replica.note_digest();

@@ -128,7 +128,14 @@ impl Machine {
     pub(super) fn reopen(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
         let is_mended = std::mem::take(&mut self.replica(id).lock().is_mended);
         let lacking = self.replica(id).lock().lacking.clone();
-        let reopen = |old: &Shard| self.store.reopen(old).inspect(Shard::hide_stored);
+        let is_rewinding = self.replica(id).lock().is_rewinding;
+        let reopen = |old: &Shard| {
+            let new = self.store.reopen(old).inspect(Shard::hide_stored)?;
+            if is_rewinding {
+                new.hide_until_level_with(old);
+            }
+            Ok(new)
+        };
         let reopened = is_mended.then(|| self.replace(worker, id, reopen));
         let index = match reopened {
             Some(Ok(())) => Some(self.shard(id).head().index),
@@ -140,6 +147,18 @@ impl Machine {
         Ok(())
     }
 
+    pub(super) fn rewind(&self, worker: &mut Worker, id: ShardId) -> Result<(), Error> {
+        let replica = self.replica(id);
+        let mut replica = replica.lock();
+        // A copy that is damaged too is reopened only once it is mended.
+        if replica.shard.damage().is_none() {
+            replica.retire();
+            (replica.is_mended, replica.is_rewinding) = (true, true);
+        }
+        drop(replica);
+        self.reopen(worker, id)
+    }
+
     /// Puts what `new` makes in the place of a shard's state.
     fn replace(
         &self,
@@ -147,7 +166,11 @@ impl Machine {
         id: ShardId,
         new: impl FnOnce(&Shard) -> Result<Shard, Error>,
     ) -> Result<(), Error> {
-        self.listener.before_replace(id)?;
+        let is_rewinding = std::mem::take(&mut self.replica(id).lock().is_rewinding);
+        match is_rewinding {
+            true => self.listener.rewinding(id),
+            false => self.listener.before_replace(id)?,
+        }
         let new = Replica::new(id, new(&self.shard(id))?);
         // The old copy is gone, so no error here can be waited out.
         new.shard
@@ -161,7 +184,10 @@ impl Machine {
         for flush in worker.flushes.remove(&id).unwrap_or_default() {
             self.release(flush);
         }
-        self.listener.replaced(id);
+        match is_rewinding {
+            true => self.listener.rewinding(id),
+            false => self.listener.replaced(id),
+        }
         Ok(())
     }
 

@@ -33,6 +33,7 @@ pub(super) enum Job {
     },
     Discard(Fate),
     Reopen,
+    Rewind,
     Weigh,
 }
 
@@ -186,6 +187,7 @@ impl Machine {
             } => self.import(worker, id, (index, &chunk, last), is_doubted),
             Job::Weigh => self.weigh(worker, id),
             Job::Reopen => self.reopen(worker, id),
+            Job::Rewind => self.rewind(worker, id),
             Job::Discard(fate) => self.discard(worker, id, fate),
         };
         unless_damaged(done)?;

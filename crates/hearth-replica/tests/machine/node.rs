@@ -23,12 +23,14 @@ pub(crate) const TIGHT: Budget = Budget {
 };
 
 #[derive(Default)]
-pub(crate) struct Reports(Mutex<Vec<Report>>);
+pub(crate) struct Reports(Mutex<Vec<Report>>, Mutex<String>);
 
 impl Listener for Reports {
     fn report(&self, _: ShardId, report: Report) {
-        if !matches!(report, Report::Reached(_) | Report::Shown(_)) {
-            self.0.lock().push(report);
+        match report {
+            Report::Reached(mark) => *self.1.lock() = mark.hash.to_string(),
+            Report::Shown(_) => {}
+            report => self.0.lock().push(report),
         }
     }
 }
@@ -145,6 +147,11 @@ impl Node {
     /// The reports since the last call.
     pub(crate) fn reports(&self) -> Vec<Report> {
         std::mem::take(&mut self.reports.0.lock())
+    }
+
+    /// The sum of all commands' results.
+    pub(crate) fn last_sum(&self) -> String {
+        self.reports.1.lock().clone()
     }
 
     /// The names of its files with this extension.

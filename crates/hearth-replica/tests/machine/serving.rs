@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use hearth_core::log::entry::Posted;
 use hearth_core::wire::call::GetPages;
 use hearth_core::{
-    Action, Answer, Blob, Device, Edit, GroupId, Nonce, PageKey, Run, SecretKey, Wait,
+    Action, Answer, Blob, Device, Edit, Effect, GroupId, Nonce, PageKey, Run, SecretKey, Wait,
 };
 use hearth_replica::consensus::{Report, Task};
 use hearth_replica::machine::{Ahead, Budget, Command, Outcome};
@@ -307,4 +308,29 @@ fn commands_go_unreported_while_too_much_waits_to_be_flushed() {
     assert_eq!(node.reports(), [Report::Applied(1)]);
     node.work().unwrap();
     assert_eq!(node.reports(), [Report::Applied(5), Report::Flushed(2)]);
+}
+
+#[test]
+fn a_few_posts_are_read_as_their_pages_have_them() {
+    let mut model = Model::new(7);
+    model.grow(40);
+    let mut node = Node::with(&model).crash(0);
+    model.grow(2);
+    node.catch_up(&model);
+    for (group, expected) in &model.groups {
+        let reader = node.machine.group(SHARD, *group).unwrap();
+        for entries in expected.entries.chunks(5) {
+            let ids = Vec::from_iter(entries.iter().map(|it| it.id));
+            for (entry, post) in entries.iter().zip(reader.posts(&ids).unwrap().1) {
+                let Effect::Post(Posted { at, .. }) = entry.effect else {
+                    assert_eq!(post, None);
+                    continue;
+                };
+                let (post, page) = (post.unwrap(), |key| expected.pages.get(&key));
+                let wrapper = page(PageKey::timeline(at)).and_then(|it| it.wrapper(at));
+                let mark = page(PageKey::marks(at)).and_then(|it| it.mark(at));
+                assert_eq!((Some(&post.wrapper), post.mark.as_ref()), (wrapper, mark));
+            }
+        }
+    }
 }

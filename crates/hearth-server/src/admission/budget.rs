@@ -37,7 +37,7 @@ pub(super) const PLAIN_BYTES: usize = 4 << 10;
 /// The backlog edits that credit aims to have waiting, among all senders.
 const CREDIT_POOL: usize = 16_384;
 /// Enough for a short backlog, or to keep a long one's place in the lobby.
-pub(super) const MIN_CREDIT: usize = 17;
+pub(super) const MIN_CREDIT: usize = hearth_core::limits::SHORT_BACKLOG_EDITS + 1;
 const MAX_CREDIT: usize = 8192;
 
 /// What is unanswered on the whole node.

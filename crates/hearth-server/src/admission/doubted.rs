@@ -5,12 +5,12 @@
 use foldhash::HashSet;
 use hearth_core::GroupId;
 
-use super::ticket::{Tempo, Ticket};
+use super::ticket::Ticket;
 
 #[derive(Default)]
 pub(super) struct Doubted {
-    /// In the order in which they left the queues, each with the tempo that it left at.
-    tickets: Vec<(Tempo, Ticket)>,
+    /// In the order in which they left the queue.
+    tickets: Vec<Ticket>,
     /// Their senders and groups.
     lines: HashSet<(u64, GroupId)>,
 }
@@ -25,14 +25,13 @@ impl Doubted {
         self.lines.contains(&(ticket.sender.id, ticket.group))
     }
 
-    pub(super) fn keep(&mut self, tempo: Tempo, mut ticket: Ticket) {
-        ticket.go_at(tempo);
+    pub(super) fn keep(&mut self, ticket: Ticket) {
         self.lines.insert((ticket.sender.id, ticket.group));
-        self.tickets.push((tempo, ticket));
+        self.tickets.push(ticket);
     }
 
     /// All that wait, to be screened again in this order.
-    pub(super) fn take(&mut self) -> Vec<(Tempo, Ticket)> {
+    pub(super) fn take(&mut self) -> Vec<Ticket> {
         self.lines.clear();
         std::mem::take(&mut self.tickets)
     }

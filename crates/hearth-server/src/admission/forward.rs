@@ -27,8 +27,8 @@ use super::shipping::{Shipped, has_lapsed};
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
 use super::window::Window;
-use crate::node::Node;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
+use crate::node::{Node, half_the_cores};
 use crate::read::Reads;
 
 /// While the network is jammed, batches that have lost their leader are sent again this many edits at a time.
@@ -52,7 +52,6 @@ const DISK_FULL_DELAY_MS: u32 = 2000;
 struct Batch {
     shard: ShardId,
     tickets: Vec<Ticket>,
-    tempo: Tempo,
     /// Whether its senders have had [many rejections](super::strangers) lately.
     is_greedy: bool,
     edits: usize,
@@ -70,7 +69,7 @@ struct Batch {
 impl Batch {
     /// Takes its edits from its shard's room for backlog, however late it is.
     fn take_up(&self, rooms: &mut HashMap<ShardId, usize>) {
-        if let (Tempo::Backlog, Some(room)) = (self.tempo, rooms.get_mut(&self.shard)) {
+        if let Some(room) = rooms.get_mut(&self.shard) {
             *room = room.saturating_sub(self.edits);
         }
     }
@@ -88,6 +87,7 @@ impl Batch {
 pub(super) struct Forwarder<'a> {
     node: &'a Arc<Node>,
     reads: &'a Reads,
+    tempo: Tempo,
     /// By id, which is the order that they were made in.
     batches: BTreeMap<u64, Batch>,
     /// The same ids, by shard.
@@ -99,15 +99,14 @@ pub(super) struct Forwarder<'a> {
     id_step: u64,
     /// Shards with a batch that waits to be sent again. Their newer ones wait behind it.
     held: HashSet<ShardId>,
-    /// When each shard was last sent a live edit.
-    live_shards: HashMap<ShardId, Instant>,
     progress: Progress,
     undecided: Undecided,
     announcements: Announcements,
     /// The live edits in each shard's overdue batches.
     overdue: HashMap<ShardId, usize>,
-    /// One for each tempo.
-    windows: [Window; 2],
+    window: Window,
+    /// For how many pairs of cores the gate works.
+    breadth: u32,
     delays: Delays,
     /// How many quick links had been opened by the last review.
     openings: u64,
@@ -120,18 +119,19 @@ impl<'a> Forwarder<'a> {
         Self {
             node,
             reads,
+            tempo: Tempo::of_gate(gate),
             batches: BTreeMap::new(),
             by_shard: BTreeSet::new(),
             first_new_id: next_id,
             next_id,
             id_step: gates as u64,
             held: Default::default(),
-            live_shards: Default::default(),
             progress: Progress::default(),
             undecided: Undecided::default(),
             announcements: Announcements::default(),
             overdue: Default::default(),
-            windows: [Instant::now(); 2].map(Window::new),
+            window: Window::new(Instant::now()),
+            breadth: (2 * half_the_cores()).div_ceil(gates) as u32,
             delays: Delays::default(),
             openings: 0,
         }
@@ -142,28 +142,23 @@ impl<'a> Forwarder<'a> {
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    pub(super) fn room(&mut self, tempo: Tempo) -> usize {
-        self.windows[tempo as usize].room(self.node.pressure.beats())
+    pub(super) fn room(&mut self) -> usize {
+        self.window.room(self.node.pressure.beats() * self.breadth)
     }
 
     /// How many edits may be on their way in all.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    pub(super) fn window_edits(&self, tempo: Tempo) -> usize {
-        self.windows[tempo as usize].edits
+    pub(super) fn window_edits(&self) -> usize {
+        self.window.edits
     }
 
-    /// The shards that may be sent no more live edits, with a room of nothing for each. Without
-    /// this, a slow shard would be sent more for being slow.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    pub(super) fn live_rooms(&mut self) -> HashMap<ShardId, usize> {
-        let window = &mut self.windows[Tempo::Live as usize];
-        let full = self.overdue.iter().filter(|it| *it.1 >= window.edits);
-        let rooms: HashMap<_, _> = full.map(|(shard, _)| (*shard, 0)).collect();
-        if !rooms.is_empty() {
-            window.note_full();
+    /// The shards that may be sent no more live edits. Without this, a slow shard would be sent more for being slow.
+    pub(super) fn full_shards(&mut self) -> HashSet<ShardId> {
+        let full = self.overdue.iter().filter(|it| *it.1 >= self.window.edits);
+        let full = HashSet::from_iter(full.map(|(shard, _)| *shard));
+        if !full.is_empty() {
+            self.window.note_full();
         }
-        rooms
+        full
     }
 
     /// How much more backlog each shard may be sent.
@@ -173,8 +168,9 @@ impl<'a> Forwarder<'a> {
     pub(super) fn backlog_rooms(&mut self, now: Instant) -> HashMap<ShardId, usize> {
         let age = |sent: &Instant| now.saturating_duration_since(*sent);
         let catalog = self.node.catalog();
-        let sharers = self.id_step as usize * self.node.pressure.beats() as usize;
-        let most_edits = |shard| match self.live_shards.get(shard).map(age) {
+        let live_shards = self.node.credit.live_shards();
+        let sharers = self.id_step as usize / 2 * self.node.pressure.beats() as usize;
+        let most_edits = |shard| match live_shards.get(shard).map(age) {
             Some(age) if age < HOT_SPELL => HOT_SHARD_EDITS,
             Some(age) if age < LIVE_SPELL => LIVE_SHARD_EDITS,
             _ => SHARD_EDITS / catalog.nodes().len().max(1),
@@ -188,13 +184,7 @@ impl<'a> Forwarder<'a> {
     }
 
     /// Makes a batch for each shard, and sends them.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    pub(super) fn forward(
-        &mut self,
-        tempo: Tempo,
-        mut tickets: Vec<(ShardId, Ticket)>,
-        courier: &mut Courier,
-    ) {
+    pub(super) fn forward(&mut self, mut tickets: Vec<(ShardId, Ticket)>, courier: &mut Courier) {
         let now = Instant::now();
         let kind = |(shard, ticket): &(ShardId, Ticket)| {
             (*shard, courier.strangers.is_greedy(ticket, now))
@@ -205,15 +195,14 @@ impl<'a> Forwarder<'a> {
             let alike = std::iter::from_fn(|| tickets.next_if(|it| kind(it) == (shard, is_greedy)));
             let tickets: Vec<_> = alike.map(|(_, ticket)| ticket).collect();
             let counted_edits = tickets.iter().map(|ticket| ticket.size.edits).sum();
-            self.windows[tempo as usize].used_edits += counted_edits;
-            if tempo == Tempo::Live {
-                self.live_shards.insert(shard, now);
+            self.window.used_edits += counted_edits;
+            if self.tempo == Tempo::Live {
+                self.node.credit.note_live_shard(shard);
                 self.undecided.note_made(shard, now);
             }
             let batch = Batch {
                 shard,
                 tickets,
-                tempo,
                 is_greedy,
                 edits: counted_edits,
                 counted_edits,
@@ -246,7 +235,7 @@ impl<'a> Forwarder<'a> {
         }
         (self.progress).note_leaders(|shard| node.route(shard).leader.is_some());
         if node.credit.strain.is_jammed() {
-            self.windows.iter_mut().for_each(Window::close);
+            self.window.close();
         }
         let now = Instant::now();
         self.send_from(0, now, courier);
@@ -260,17 +249,12 @@ impl<'a> Forwarder<'a> {
         (self.node.credit).note_lateness(late.saturating_sub(slack));
     }
 
-    /// Takes a node's word on a batch. Returns the batch's tempo.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    pub(super) fn settle(
-        &mut self,
-        from: NodeId,
-        id: u64,
-        fate: Fate,
-        courier: &mut Courier,
-    ) -> Option<Tempo> {
-        let batch = self.batches.get_mut(&id)?;
-        let (tempo, now) = (batch.tempo, Instant::now());
+    /// Takes a node's word on a batch.
+    pub(super) fn settle(&mut self, from: NodeId, id: u64, fate: Fate, courier: &mut Courier) {
+        let Some(batch) = self.batches.get_mut(&id) else {
+            return;
+        };
+        let (tempo, now) = (self.tempo, Instant::now());
         match fate {
             Fate::Applied(answers, queued, added, intake) => {
                 let mut earlier = self.by_shard.range((batch.shard, 0)..(batch.shard, id));
@@ -279,7 +263,7 @@ impl<'a> Forwarder<'a> {
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
                 let curable = tempo.curable(late, trip);
-                self.windows[tempo as usize].note_answer(curable, queued, now);
+                self.window.note_answer(curable, queued, now);
                 if tempo == Tempo::Live {
                     self.note_late(late);
                     self.undecided.note_decided();
@@ -305,16 +289,17 @@ impl<'a> Forwarder<'a> {
                         self.progress.note_no_room(batch.shard, now);
                     }
                     Fate::OutOfTurn => count!("proposal_retries.out_of_turn", batch.edits),
-                    _ => count!("proposal_retries.not_leader", batch.edits),
+                    _ => {
+                        count!("proposal_retries.not_leader", batch.edits);
+                        self.progress.note_disowned(batch.shard, now);
+                    }
                 }
                 batch.sent_to = None;
                 self.held.insert(batch.shard);
             }
         }
-        Some(tempo)
     }
 
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn send_from(&mut self, first_id: u64, now: Instant, courier: &mut Courier) {
         let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
         let (mut given_up, mut sent_edits) = (Vec::new(), 0);
@@ -323,11 +308,11 @@ impl<'a> Forwarder<'a> {
         let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
         for (&id, batch) in self.batches.range_mut(first_id..) {
             let (shard, age) = (batch.shard, now - batch.made);
-            let is_live = batch.tempo == Tempo::Live;
+            let is_live = self.tempo == Tempo::Live;
             let silence = self.progress.silence(shard, batch.made, now);
             if silence > OVERDUE && batch.counted_edits > 0 && !is_strained {
                 let edits = std::mem::take(&mut batch.counted_edits);
-                self.windows[batch.tempo as usize].used_edits -= edits;
+                self.window.used_edits -= edits;
                 if is_live {
                     *self.overdue.entry(shard).or_default() += edits;
                 }
@@ -336,17 +321,25 @@ impl<'a> Forwarder<'a> {
             if let Some(leader) = leader.filter(|_| age > OVERDUE) {
                 self.node.peers().doubt(leader);
             }
+            let is_unsent = |it: &NodeId| batch.sent_to != Some(*it);
+            let has_lease =
+                (leader.filter(is_unsent)).is_none_or(|it| self.node.may_propose(shard, it, age));
+            if !has_lease {
+                self.progress.note_disowned(shard, now);
+            }
             let standing = Standing {
                 shard,
                 since: batch.proposed.unwrap_or(batch.made),
                 trip: batch.proposed.map_or(Duration::ZERO, |_| trip),
                 leader,
                 is_with_leader: leader.is_some() && batch.sent_to == leader,
-                is_live,
             };
             let is_out_of_reach = || {
                 let is_unserved = |it: &Ticket| self.reads.source.is_unserved(&it.group);
-                !hears_majority(self.node, shard) || batch.tickets.first().is_some_and(is_unserved)
+                let is_heard = |it| it == self.node.id() || self.node.peers().is_heard(it);
+                !hears_majority(self.node, shard)
+                    || !leader.is_none_or(is_heard)
+                    || batch.tickets.first().is_some_and(is_unserved)
             };
             let reason = (self.progress).reason_to_give_up(standing, is_out_of_reach, now);
             if leader.is_none() && silence > OVERDUE && !is_strained {
@@ -364,7 +357,7 @@ impl<'a> Forwarder<'a> {
                 given_up.push((id, why));
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
                 && (batch.sent_to == Some(leader)
-                    || self.node.may_propose(shard, leader, age)
+                    || has_lease
                         && self.progress.has_room(shard, follows.is_none(), now)
                         && !(is_jammed && sent_edits >= JAMMED_EDITS))
             {
@@ -381,7 +374,7 @@ impl<'a> Forwarder<'a> {
                     batch.sent_to = Some(leader);
                     batch.opening = self.node.peers().openings_to(leader);
                     count!("edits_proposed", batch.edits);
-                    match batch.tempo {
+                    match self.tempo {
                         Tempo::Live => count!("commands_proposed.live"),
                         Tempo::Backlog => count!("commands_proposed.backlog"),
                     }
@@ -449,7 +442,6 @@ impl<'a> Forwarder<'a> {
         }
     }
 
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn answer(
         &mut self,
         id: u64,
@@ -461,8 +453,8 @@ impl<'a> Forwarder<'a> {
             return;
         };
         self.by_shard.remove(&(batch.shard, id));
-        self.windows[batch.tempo as usize].used_edits -= batch.counted_edits;
-        if batch.tempo == Tempo::Live
+        self.window.used_edits -= batch.counted_edits;
+        if self.tempo == Tempo::Live
             && let Entry::Occupied(mut overdue) = self.overdue.entry(batch.shard)
         {
             *overdue.get_mut() -= batch.edits - batch.counted_edits;
@@ -497,20 +489,18 @@ mod tests {
     #[test]
     fn overdue_backlog_still_fills_its_shard() {
         let shard = ShardId(1);
-        let [live, backlog] = [Tempo::Live, Tempo::Backlog].map(|tempo| Batch {
+        let backlog = Batch {
             is_greedy: false,
             shard,
             tickets: Vec::new(),
-            tempo,
             edits: 300,
             counted_edits: 0,
             made: Instant::now(),
             proposed: None,
             sent_to: None,
             opening: 0,
-        });
+        };
         let mut rooms = HashMap::from_iter([(shard, 512)]);
-        live.take_up(&mut rooms);
         backlog.take_up(&mut rooms);
         assert_eq!(rooms[&shard], 212);
     }

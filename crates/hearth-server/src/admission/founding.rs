@@ -63,6 +63,15 @@ impl<'a> Foundings<'a> {
         self.waiting.is_empty()
     }
 
+    /// Keeps a ticket behind the founding of its group, or gives it back if none waits here.
+    pub(super) fn join(&mut self, ticket: Ticket) -> Option<Ticket> {
+        let Some((_, tickets)) = self.waiting.get_mut(&ticket.group) else {
+            return Some(ticket);
+        };
+        tickets.push(ticket);
+        None
+    }
+
     /// Gives the ticket back with its shard, or else keeps it or answers it.
     pub(super) fn place(
         &mut self,
@@ -73,9 +82,7 @@ impl<'a> Foundings<'a> {
         let (group, trust) = (ticket.group, LazyCell::new(|| trust::current(self.node)));
         if let Some((_, tickets)) = self.waiting.get_mut(&group) {
             tickets.push(ticket);
-        } else if let Some(shard) =
-            (catalog.shard_of(&group)).or_else(|| self.find_among_replicas(group, catalog))
-        {
+        } else if let Some(shard) = catalog.shard_of(&group) {
             return Some((shard, ticket));
         } else if !ticket.founds {
             // A node that is cut off from the catalog cannot know that the group is unknown: its own
@@ -101,24 +108,6 @@ impl<'a> Foundings<'a> {
         None
     }
 
-    /// A reboot can take the newest groups from this node's copy of the catalog, which then needs its majority to
-    /// tell them again. A group never changes shard, so a replica that has its entries knows as well.
-    fn find_among_replicas(&self, group: GroupId, catalog: &Catalog) -> Option<ShardId> {
-        if self.node.route(ShardId::CATALOG).is_in_step() {
-            return None;
-        }
-        let has_entries = |shard: ShardId| {
-            let reader = self.node.machine().group(shard, group).ok()?;
-            Some(reader.head().ok()? > 0)
-        };
-        catalog.placements().keys().copied().find(|&shard| {
-            shard != ShardId::CATALOG
-                && !catalog.given_up().contains(&shard)
-                && self.node.route(shard).serves()
-                && has_entries(shard) == Some(true)
-        })
-    }
-
     /// The runs whose groups now have a shard. Those that have waited too long are answered.
     pub(super) fn release(
         &mut self,
@@ -126,10 +115,9 @@ impl<'a> Foundings<'a> {
         courier: &mut Courier,
     ) -> Vec<(ShardId, Ticket)> {
         let has_leader = self.node.route(ShardId::CATALOG).leader.is_some();
-        let wait = if has_leader {
-            CATALOG_WAIT
-        } else {
-            LEADER_WAIT
+        let (wait, why) = match has_leader {
+            true => (CATALOG_WAIT, Wait::Busy),
+            false => (LEADER_WAIT, Wait::NoMajority),
         };
         let mut placed = Vec::new();
         self.waiting.retain(|group, (asked, tickets)| {
@@ -137,7 +125,7 @@ impl<'a> Foundings<'a> {
                 placed.extend(tickets.drain(..).map(|ticket| (shard, ticket)));
             } else if asked.elapsed() > wait {
                 for ticket in tickets.drain(..) {
-                    courier.answer(ticket, retry(Wait::NoMajority, RETRY_DELAY_MS));
+                    courier.answer(ticket, retry(why, RETRY_DELAY_MS));
                 }
             }
             !tickets.is_empty()

@@ -1,12 +1,14 @@
 //! What other threads have for one gate. The budgets bound it, since all in it is unanswered.
 
+use std::sync::Arc;
 use std::time::Instant;
 
+use foldhash::HashSet;
 use hearth_replica::NodeId;
 use parking_lot::{Condvar, Mutex};
 
 use super::announcing::Decided;
-use super::ticket::Ticket;
+use super::ticket::{Sender, Ticket};
 use crate::node::proposal::Fate;
 
 #[derive(Default)]
@@ -21,22 +23,56 @@ pub(super) struct Mail {
     pub(super) fates: Vec<(NodeId, u64, Fate)>,
     /// The answers that have waited for their texts.
     pub(super) released: Vec<Decided>,
-    /// Whether a route or the catalog changed, or revisions have had their texts synced.
+    /// As in a [`Handover`].
+    pub(super) writers: Vec<Arc<Sender>>,
+    pub(super) kept_waiting: HashSet<u64>,
+    /// Whether revisions have had their texts synced.
+    is_synced: bool,
+    /// Whether a route or the catalog changed.
     pub(super) rerouted: bool,
     pub(super) stop: bool,
     /// Whether the gate will come for tickets by itself, so that they need not wake it.
     is_gathering: bool,
 }
 
+/// What a live gate passes to its backlog gate.
+#[derive(Default)]
+pub(super) struct Handover {
+    pub(super) tickets: Vec<Ticket>,
+    /// The senders with backlog on whose connections a member has just written.
+    pub(super) writers: Vec<Arc<Sender>>,
+    /// The senders that have had a live edit told to wait for another.
+    pub(super) kept_waiting: HashSet<u64>,
+}
+
 impl Inbox {
+    pub(super) fn hand_over(&self, it: Handover) {
+        if !(it.tickets.is_empty() && it.writers.is_empty() && it.kept_waiting.is_empty()) {
+            self.change(|mail| {
+                mail.tickets.extend(it.tickets);
+                mail.writers.extend(it.writers);
+                mail.kept_waiting.extend(it.kept_waiting);
+            });
+        }
+    }
+
     pub(super) fn add_tickets(&self, tickets: Vec<Ticket>) {
         if !tickets.is_empty() {
-            let mut mail = self.mail.lock();
-            mail.tickets.extend(tickets);
-            if !mail.is_gathering {
-                drop(mail);
-                self.arrived.notify_one();
-            }
+            self.change_for_tick(|mail| mail.tickets.extend(tickets));
+        }
+    }
+
+    pub(super) fn note_synced(&self) {
+        self.change_for_tick(|mail| mail.is_synced = true);
+    }
+
+    /// Makes a change that a gate which gathers need not see before its tick.
+    fn change_for_tick(&self, change: impl FnOnce(&mut Mail)) {
+        let mut mail = self.mail.lock();
+        change(&mut mail);
+        if !mail.is_gathering {
+            drop(mail);
+            self.arrived.notify_one();
         }
     }
 
@@ -68,9 +104,10 @@ impl Inbox {
     /// While the gate gathers for a `tick`, it waits until that instead, and tickets do not wake it.
     pub(super) fn take(&self, deadline: Option<Instant>, tick: Option<Instant>) -> Mail {
         let is_empty = |mail: &mut Mail| {
-            let has_tickets = !mail.tickets.is_empty() && !mail.is_gathering;
+            let has_tickets = (!mail.tickets.is_empty() || mail.is_synced) && !mail.is_gathering;
+            let has_hints = !mail.writers.is_empty() || !mail.kept_waiting.is_empty();
             let has_answers = !mail.fates.is_empty() || !mail.released.is_empty();
-            !has_tickets && !has_answers && !mail.rerouted && !mail.stop
+            !has_tickets && !has_hints && !has_answers && !mail.rerouted && !mail.stop
         };
         let mut mail = self.mail.lock();
         mail.is_gathering = tick.is_some();

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use hearth_core::GroupId;
 
-use super::ticket::{Class, Sender, Ticket};
+use super::ticket::{Sender, Ticket};
 
 /// The edits that a sender may send in one turn.
 const TURN_EDITS: usize = 2048;
@@ -54,9 +54,6 @@ impl Lobby {
     /// Keeps a ticket until its sender's turn, or gives it back if it need not wait for that.
     #[must_use]
     pub(super) fn enter(&mut self, ticket: Ticket) -> Option<Ticket> {
-        if ticket.class == Class::Live {
-            self.attend(&ticket.sender);
-        }
         if !ticket.can_wait() {
             return Some(ticket);
         }
@@ -86,7 +83,7 @@ impl Lobby {
 
     /// A member is writing on this connection, and their next edit may have to follow a queued one.
     /// So it is next in line, but only once, or a sender could shut out all others.
-    fn attend(&mut self, sender: &Sender) {
+    pub(super) fn attend(&mut self, sender: &Sender) {
         if self.waiting.contains_key(&sender.id) && !sender.attended.swap(true, Relaxed) {
             self.attended.push_back(sender.id);
         }
@@ -160,6 +157,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::admission::ticket::Class;
 
     fn senders<const N: usize>() -> [Arc<Sender>; N] {
         std::array::from_fn(|id| Sender::new(id as u64, Arc::default()))
@@ -228,8 +226,7 @@ mod tests {
             for sender in &senders {
                 assert!(!passes(&mut lobby, sender, 1, TURN_EDITS));
             }
-            let live = Ticket::sample(&senders[2], Class::Live, 1, 1);
-            assert!(lobby.enter(live).is_some());
+            lobby.attend(&senders[2]);
             assert_eq!(order(&mut lobby), expected);
         }
     }

@@ -1,21 +1,24 @@
 //! Admission: from a client's socket to its shard's leader, and the answer back.
 //!
 //! ```text
-//! submitter ──► lobby ──► piles ──► queue ──► pace ──► check ────► forward ──► leader
-//! allowances    turns     by shard  fairness  crowds   signatures  window, resends
+//! submitter ──► live ───► queue ───────────────────────► check ────► forward ──► leader
+//! allowances     └► backlog ──► lobby ─► piles ──► pace ─► check ────► forward ──► leader
+//!                               turns    by shard  crowds  signatures  window, resends
 //! ```
 //!
 //! Under overload the backlog stays in the clients' outboxes. A connection's [`Submitter`] gives it
 //! credit, and refuses what is past its allowance before any signature is checked. What it lets in
 //! waits in a queue that is fair between classes, groups and senders. A *gate*, which is one thread,
 //! takes from that queue only as fast as the replicas answer, so that the only long queue is the
-//! one in which a retraction or a small sender can overtake. Live runs never queue with backlog.
+//! one in which a retraction or a small sender can overtake. Live runs and backlog have
+//! a gate each, so they share neither a queue nor a thread.
 //!
 //! A run that was let in is kept until it is decided, for as long as its shard [makes progress](progress).
-//! All of a connection's runs pass through one gate, and so keep their order.
+//! All of a connection's runs of one class pass through one gate, and so keep their order.
 
 mod announcing;
 mod attest;
+mod backlog;
 mod budget;
 mod check;
 mod delays;
@@ -25,6 +28,7 @@ mod founding;
 mod gate;
 mod hush;
 mod inbox;
+mod live;
 mod lobby;
 mod pace;
 mod piles;
@@ -46,18 +50,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use axum::body::Body;
 use axum::routing::post;
 use axum::{Json, Router};
+use backlog::BacklogGate;
 use budget::Budget;
 pub use budget::Load;
 use founding::Founders;
-use gate::Gate;
 use hearth_core::wire::Submit;
 use hush::Hush;
 use inbox::Inbox;
+use live::LiveGate;
 use pace::Pacer;
 use sleepers::Sleepers;
 use spread::Surplus;
 pub use submitter::Submitter;
 pub(crate) use submitter::{group_of, outline_of};
+use ticket::Tempo;
 
 use crate::Config;
 use crate::api::xrpc::{self, Failure};
@@ -94,7 +100,7 @@ impl Admission {
         config: &Config,
     ) -> Arc<Self> {
         // Checking signatures is at most half of a node's work.
-        let gates = half_the_cores();
+        let gates = half_the_cores().next_multiple_of(2);
         let budget = Arc::new(Budget::default());
         let admission = Arc::new(Self {
             node: node.clone(),
@@ -125,9 +131,16 @@ impl Admission {
     pub(crate) fn start(self: &Arc<Self>, threads: &mut Threads) -> anyhow::Result<()> {
         for number in 0..self.inboxes.len() {
             let (admission, runtime) = (self.clone(), tokio::runtime::Handle::current());
-            threads.spawn("gate", Priority::Working, move |_| {
+            let (name, priority) = match Tempo::of_gate(number) {
+                Tempo::Live => ("gate", Priority::Working),
+                Tempo::Backlog => ("backlog", Priority::Answering),
+            };
+            threads.spawn(name, priority, move |_| {
                 let _inside = runtime.enter();
-                Gate::new(&admission, number).run();
+                match Tempo::of_gate(number) {
+                    Tempo::Live => LiveGate::new(&admission, number).run(),
+                    Tempo::Backlog => BacklogGate::new(&admission, number).run(),
+                }
                 Ok(())
             })?;
         }

@@ -23,8 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::{Message, Node};
 
-/// The copies of backlog entries that one server or relay is asked to send each second.
-const COPIES_PER_SECOND: f64 = 25e6;
+/// The copies of backlog entries that one server or relay is asked to send each second. At more, sockets fill
+/// before their readers can say so, and every send gets dearer. See `journal/shortcut.md`.
+const COPIES_PER_SECOND: f64 = 17.5e6;
 /// The most backlog entries that one of a crowd is asked to take each second: about 20 Mbit.
 const ENTRIES_PER_SECOND: f64 = 10e3;
 /// The same while anyone takes only some channels. An eighth of them fits beside a live event on a phone's line.
@@ -376,9 +377,9 @@ mod tests {
             Some(limit_for(&audience)?.1)
         };
         let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(|it| limit(it, false));
-        assert_eq!(limits, [None, Some(10e3), Some(5e3), Some(1250.0)]);
+        assert_eq!(limits, [None, Some(10e3), Some(3.5e3), Some(875.0)]);
         let with_a_phone = [(1, 100), (10_000, 100)].map(|it| limit(it, true));
-        assert_eq!(with_a_phone, [Some(3.5e3), Some(2.5e3)]);
+        assert_eq!(with_a_phone, [Some(3.5e3), Some(1750.0)]);
     }
 
     #[test]

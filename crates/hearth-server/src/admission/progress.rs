@@ -33,7 +33,6 @@ pub(super) struct Standing {
     pub(super) leader: Option<NodeId>,
     /// Whether that leader has it now.
     pub(super) is_with_leader: bool,
-    pub(super) is_live: bool,
 }
 
 /// What one gate has lately heard of the shards.
@@ -43,6 +42,8 @@ pub(super) struct Progress {
     decided: HashMap<ShardId, Instant>,
     /// When each shard's leader last had no room.
     refused: HashMap<ShardId, Instant>,
+    /// When each shard's leader last said that it could not act as one.
+    disowned: HashMap<ShardId, Instant>,
     /// When each node last decided any batch.
     leaders: HashMap<NodeId, Instant>,
     /// Since when each shard has been found with no leader.
@@ -68,6 +69,11 @@ impl Progress {
         self.refused.insert(shard, now);
     }
 
+    /// The shard's leader has lost its lead or its lease, which only a majority gives it.
+    pub(super) fn note_disowned(&mut self, shard: ShardId, now: Instant) {
+        self.disowned.insert(shard, now);
+    }
+
     /// Whether a batch may be sent. A leader that had no room is offered only the oldest, until it decides one.
     pub(super) fn has_room(&self, shard: ShardId, is_oldest: bool, now: Instant) -> bool {
         self.refused.get(&shard).is_none_or(|refused| {
@@ -86,7 +92,7 @@ impl Progress {
     }
 
     /// Why a batch should be handed back, if it should. `no_majority` sends a client to another node, which
-    /// cannot hurry a leader that is only busy.
+    /// cannot hurry a leader that is only busy. So silence alone never gives that answer.
     pub(super) fn reason_to_give_up(
         &mut self,
         batch: Standing,
@@ -105,9 +111,9 @@ impl Progress {
             false => (SILENCE + batch.trip * ANSWER_TRIPS).min(BUSY_SILENCE),
         };
         (self.silence(batch.shard, batch.since, now) > patience).then(|| {
-            match is_working || !batch.is_live || is_recent(self.refused.get(&batch.shard)) {
-                true => Wait::Busy,
-                false => Wait::NoMajority,
+            match !is_working && (is_recent(self.disowned.get(&batch.shard)) || is_out_of_reach()) {
+                true => Wait::NoMajority,
+                false => Wait::Busy,
             }
         })
     }
@@ -133,7 +139,6 @@ mod tests {
             trip: Duration::ZERO,
             leader,
             is_with_leader: leader.is_some(),
-            is_live: true,
         };
         (0..600).find_map(|second| {
             let now = since + Duration::from_secs(second);
@@ -169,14 +174,18 @@ mod tests {
     }
 
     #[test]
-    fn only_a_leader_that_gives_no_sign_of_work_is_said_to_have_no_majority() {
+    fn a_shard_that_decides_nothing_has_no_majority_only_if_that_is_out_of_reach_or_its_leader_says_so()
+     {
+        let cut_off = end(Some(LEADER), true, |_, _| ());
+        let disowned = end(Some(LEADER), false, |it, now| it.note_disowned(SHARD, now));
+        assert_eq!([cut_off, disowned], [Some((6, Wait::NoMajority)); 2]);
         let end = |each_second| end(Some(LEADER), false, each_second);
         let [silent, full, loses_the_answer]: [fn(&mut Progress, Instant); 3] = [
             |_, _| (),
             |it, now| it.note_no_room(SHARD, now),
             |it, now| it.note_decided(LEADER, SHARD, false, now),
         ];
-        assert_eq!(end(silent), Some((6, Wait::NoMajority)));
+        assert_eq!(end(silent), Some((6, Wait::Busy)));
         assert_eq!(end(full), Some((6, Wait::Busy)));
         assert_eq!(end(loses_the_answer), Some((21, Wait::Busy)));
     }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use hearth_core::limits::SHORT_BACKLOG_EDITS;
 use hearth_core::wire::{
     Answered, Answers, AttachedBody, Beat, ClientMessage, Decided, Outcome, ServerMessage,
     Submission, Submit,
@@ -26,8 +27,6 @@ const UNSENT_BYTES: usize = 4 << 20;
 const ANSWER_BYTES: usize = 256;
 /// The most runs that one message answers.
 const MESSAGE_ANSWERS: usize = 4096;
-/// A backlog of up to this many edits is short.
-const SHORT_EDITS: usize = 16;
 /// Backlog that comes after a pause this long is a new one.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(10);
 /// A ping this long after the last run or answer is from a sender who wonders where its answers are.
@@ -125,10 +124,11 @@ impl Submitter {
         self.inbox().add_tickets(tickets);
     }
 
+    /// Its live gate's.
     #[expect(clippy::indexing_slicing, reason = "there is one for each gate")]
     fn inbox(&self) -> &Inbox {
         let inboxes = &self.admission.inboxes;
-        &inboxes[self.sender.id as usize % inboxes.len()]
+        &inboxes[2 * self.sender.id as usize % inboxes.len()]
     }
 
     /// Tells a sender whose runs only wait for their turn that this is so, or it would look for
@@ -145,11 +145,10 @@ impl Submitter {
     }
 
     /// Only a sender whose backlog waits for a turn is told, since it loses least by moving.
-    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn advise(&mut self) {
         if self.advice == Advice::None
             && self.sender.turn_edits.load(Ordering::Relaxed) == 0
-            && self.sender.mailbox.lock().unanswered[Class::Backlog as usize].edits > 0
+            && self.sender.has_backlog()
             && self.admission.surplus.take_one()
         {
             self.advice = Advice::Unsent;
@@ -217,7 +216,7 @@ impl Submitter {
             edits + if is_new { 0 } else { earlier_edits },
             Instant::now(),
         );
-        if self.backlog.0 <= SHORT_EDITS {
+        if self.backlog.0 <= SHORT_BACKLOG_EDITS {
             let backlog = tickets.iter_mut().filter(is_backlog);
             backlog.for_each(|ticket| ticket.short = true);
         }

@@ -34,11 +34,21 @@ pub(super) enum Class {
     Backlog,
 }
 
-/// Whether anyone is waiting on a run. Each tempo has a queue and a window of its own.
+/// Whether anyone is waiting on a run. Each tempo has gates of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Tempo {
     Live,
     Backlog,
+}
+
+impl Tempo {
+    /// Gates are numbered in pairs, and each sender has one pair.
+    pub(super) fn of_gate(number: usize) -> Self {
+        match number % 2 {
+            0 => Self::Live,
+            _ => Self::Backlog,
+        }
+    }
 }
 
 impl Class {
@@ -99,7 +109,7 @@ pub(super) struct Sender {
     pub(super) gone: AtomicBool,
     /// Whether it has sent a bad signature. Its runs then share no batch with others'.
     pub(super) suspect: AtomicBool,
-    /// How many more backlog edits may pass the lobby. Only its gate changes this.
+    /// How many more backlog edits may pass the lobby. Only its gates change this.
     pub(super) turn_edits: AtomicUsize,
     /// Whether it has been put ahead in the lobby for writing live.
     pub(super) attended: AtomicBool,
@@ -186,6 +196,11 @@ impl Sender {
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn is_going_at(&self, tempo: Tempo) -> bool {
         Arc::strong_count(&self.ways[tempo as usize]) > 1
+    }
+
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
+    pub(super) fn has_backlog(&self) -> bool {
+        self.mailbox.lock().unanswered[Class::Backlog as usize].edits > 0
     }
 
     pub(super) fn is_gone(&self) -> bool {
@@ -290,7 +305,7 @@ pub(super) struct Courier {
     wakers: Vec<Waker>,
     /// The answers that must wait until their runs' texts are on disk.
     pub(super) held: Vec<Decided>,
-    /// The senders that have had a live edit told to wait for another, since the gate's last review.
+    /// The senders that have had a live edit told to wait for another, since the gate's last round.
     pub(super) kept_waiting: HashSet<u64>,
     /// How long backlog has lately waited for its turn, and when that was last seen.
     backlog_wait: (Duration, Instant),
@@ -315,8 +330,14 @@ impl Courier {
         }
     }
 
-    /// Notes that the turn of this ticket's sender has come.
-    pub(super) fn note_turn(&mut self, ticket: &Ticket, now: Instant) {
+    /// Notes that the turn of this ticket's sender has come. While piles ripen, it is told its credit at once, so
+    /// that the rest of its backlog joins the same ones.
+    pub(super) fn note_turn(&mut self, ticket: &Ticket, do_piles_ripen: bool, now: Instant) {
+        if do_piles_ripen {
+            let mut mailbox = ticket.sender.mailbox.lock();
+            mailbox.is_note_due = true;
+            self.wakers.extend(mailbox.waker.take());
+        }
         let waited = now.saturating_duration_since(ticket.arrived);
         self.backlog_wait = ((self.backlog_wait.0 * 15 + waited) / 16, now);
     }

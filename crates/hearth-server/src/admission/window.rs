@@ -52,7 +52,7 @@ pub(super) struct Window {
     /// Whether runs have waited for room since then. An unused window does not grow.
     was_full: bool,
     /// What [`MIN_EDITS`] is multiplied by.
-    beats: usize,
+    scale: usize,
 }
 
 #[derive(Default)]
@@ -73,15 +73,15 @@ impl Window {
             changed: now,
             answers: Answers::default(),
             was_full: false,
-            beats: 1,
+            scale: 1,
         }
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     ///
-    /// Nodes whose ticks last several `beats` need as many times more on the way.
-    pub(super) fn room(&mut self, beats: u32) -> usize {
-        self.beats = beats as usize;
+    /// A gate that works for more cores, or whose ticks last longer, needs `scale` times as much on the way.
+    pub(super) fn room(&mut self, scale: u32) -> usize {
+        self.scale = scale as usize;
         let room = self.edits.saturating_sub(self.used_edits);
         // A few large batches cost less than many small ones.
         if room < self.edits / 8 {
@@ -112,7 +112,7 @@ impl Window {
             return;
         }
         self.borne = self.borne.min(late);
-        let (least, allowed) = (MIN_EDITS * self.beats, DELAY_TARGET + 2 * self.borne);
+        let (least, allowed) = (MIN_EDITS * self.scale, DELAY_TARGET + 2 * self.borne);
         self.edits = match self.edits {
             LAST_EDITS if late > allowed => {
                 self.borne = late;

@@ -38,7 +38,7 @@ impl ResolvesServerCert for Shown {
 }
 
 /// Ends clients' TLS with these files. It must be called inside the runtime that is to serve.
-pub(super) fn server_config(tls: &Tls) -> Result<ServerConfig> {
+pub fn server_config(tls: &Tls) -> Result<ServerConfig> {
     let hangups = signal(SignalKind::hangup())?;
     let certified = read(tls)?;
     // This is no reason not to start: a node's shards need it, and its clock may be what is wrong.
@@ -47,7 +47,7 @@ pub(super) fn server_config(tls: &Tls) -> Result<ServerConfig> {
     }
     let shown = Arc::new(Shown(RwLock::new(certified.into())));
     tokio::spawn(keep_renewing(tls.clone(), Arc::downgrade(&shown), hangups));
-    let mut config = ServerConfig::builder_with_provider(credentials::provider())
+    let mut config = ServerConfig::builder_with_provider(super::sealing::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(shown);

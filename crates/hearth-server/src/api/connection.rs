@@ -92,7 +92,10 @@ pub(super) async fn serve<S>(
 {
     let limits = Limits::default().max_payload_len(Some(CLIENT_MESSAGE_BYTES));
     let mut connection = Connection {
-        socket: Socket::new(ServerBuilder::new().limits(limits).serve(stream)),
+        socket: Socket::new(
+            ServerBuilder::new().limits(limits).serve(stream),
+            place.clone(),
+        ),
         parts,
         place,
         pieces: Pieces::default(),
@@ -295,8 +298,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             }
             let is_drained = queued_bytes == before_bytes;
             if is_drained || queued_bytes >= TURN_BYTES {
-                let has_room = queued_bytes == 0 || self.flush(cx)?;
-                return Ok(has_room && !is_drained);
+                // Even with nothing queued, since a walker may have filled the socket while the parts were asked.
+                return Ok(self.flush(cx)? && !is_drained);
             }
         }
     }

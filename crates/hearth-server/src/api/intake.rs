@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -168,7 +169,7 @@ pub(super) struct Metered {
     pub(super) tcp: TcpStream,
     pub(super) place: Arc<Place>,
     /// Whether the last write went nowhere. The account is not troubled with others.
-    pub(super) is_blocked: bool,
+    is_blocked: bool,
     /// All that has been read, until TLS has its first message. TLS bounds that.
     pub(super) opening: Option<Vec<u8>>,
 }
@@ -197,8 +198,36 @@ impl AsyncRead for Metered {
 }
 
 impl Metered {
+    /// `place` must have been taken for `tcp`.
+    pub(super) fn new(tcp: TcpStream, place: Arc<Place>) -> Self {
+        place.descriptor.get_or_init(|| tcp.as_raw_fd());
+        Self {
+            tcp,
+            place,
+            is_blocked: false,
+            opening: None,
+        }
+    }
+
+    /// Sends what a walker has left.
+    fn poll_unsent(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        loop {
+            let mut unsent = self.place.unsent.lock();
+            if unsent.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            let write = Pin::new(&mut self.tcp).poll_write(cx, &unsent);
+            if let Poll::Ready(Ok(bytes)) = write {
+                *unsent = unsent.slice(bytes..);
+            }
+            drop(unsent);
+            ready!(self.watch(write, cx))?;
+        }
+    }
+
     fn watch(&mut self, write: Poll<io::Result<usize>>, cx: &Context) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = write {
+            hearth_client::count!("bytes_sent.to_clients", bytes);
             self.place.traffic.wrote(bytes);
         }
         match std::mem::replace(&mut self.is_blocked, write.is_pending()) || self.is_blocked {
@@ -214,6 +243,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_unsent(cx))?;
         let write = Pin::new(&mut self.tcp).poll_write(cx, bytes);
         self.watch(write, cx)
     }
@@ -223,6 +253,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_unsent(cx))?;
         // One part goes by `send`, which skips the layer of files that `writev` passes through.
         let write = match parts {
             [bytes] => Pin::new(&mut self.tcp).poll_write(cx, bytes),
@@ -236,10 +267,11 @@ impl AsyncWrite for Metered {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_flush(cx)
+        self.poll_unsent(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.poll_unsent(cx))?;
         Pin::new(&mut self.tcp).poll_shutdown(cx)
     }
 }

@@ -99,6 +99,16 @@ impl Listener {
         self.socket.local_addr()
     }
 
+    /// The next caller within the limits, for a proxy to serve. It counts against them until the second part is dropped.
+    pub async fn next_caller(&self) -> (TcpStream, Arc<dyn Send + Sync>) {
+        loop {
+            let (tcp, caller) = accept(&self.socket).await;
+            if let Some(place) = self.places.take(caller.ip()) {
+                return (tcp, place);
+            }
+        }
+    }
+
     /// Serves clients until it is dropped. Open connections last as long as the runtime.
     pub async fn serve(self, service: Arc<dyn Service>) {
         self.serve_all(router(service.clone()), Some(service)).await;
@@ -119,12 +129,7 @@ impl Listener {
                 // Closing at once sends the client on to another node.
                 continue;
             };
-            let stream = Metered {
-                tcp,
-                place,
-                is_blocked: false,
-                opening: None,
-            };
+            let stream = Metered::new(tcp, place);
             let (router, place) = (router.clone(), Some(stream.place.clone()));
             let approach = Approach {
                 session: None,

@@ -1,11 +1,13 @@
 //! How many connections a listener takes, in all and from one address.
 
 use std::net::{IpAddr, Ipv6Addr};
-use std::sync::Arc;
+use std::os::fd::RawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
+use bytes::Bytes;
 use ip_network::IpNetwork;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -148,6 +150,8 @@ impl Places {
             meter: Meter::new(self.intake.clone()),
             account: self.outflow.account(),
             traffic: Traffic::default(),
+            descriptor: OnceLock::new(),
+            unsent: Mutex::default(),
         }))
     }
 
@@ -173,6 +177,10 @@ pub(super) struct Place {
     pub(super) meter: Meter,
     pub(super) account: Account,
     pub(super) traffic: Traffic,
+    /// That of the socket.
+    pub(super) descriptor: OnceLock<RawFd>,
+    /// What the socket did not take of a walker's [shortcut](super::outlet). It goes before anything else.
+    pub(super) unsent: Mutex<Bytes>,
 }
 
 impl Place {

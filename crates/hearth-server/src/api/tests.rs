@@ -22,6 +22,11 @@ struct State {
     unsent: Option<Vec<u8>>,
     waker: Option<Waker>,
     is_over: bool,
+    /// Whether it keeps an outlet, which holds the socket open.
+    rides: bool,
+    outlet: Option<Outlet>,
+    /// What a walker sends while the part is next asked.
+    walked: Option<Parcel>,
 }
 
 impl Puppet {
@@ -40,7 +45,15 @@ impl Part for Puppet {
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         let state = &mut *self.0.lock();
         state.waker = Some(cx.waker().clone());
+        if let Some((parcel, outlet)) = state.walked.take().zip(state.outlet.as_ref()) {
+            Courier::default().send(outlet, &parcel);
+        }
         (state.unsent.take()).map_or(Poll::Pending, |it| Poll::Ready(it.into()))
+    }
+
+    fn share(&mut self, outlet: &Outlet) {
+        let state = &mut *self.0.lock();
+        state.outlet = state.rides.then(|| outlet.clone());
     }
 
     fn poll_end(&mut self, _: &mut Context) -> Poll<Problem> {
@@ -84,7 +97,11 @@ impl Service for [Puppet; 2] {
 }
 
 async fn greeted() -> (WebSocketStream<DuplexStream>, [Puppet; 2]) {
-    let ((near, far), parts) = (tokio::io::duplex(1024), <[Puppet; 2]>::default());
+    greeted_by(Default::default()).await
+}
+
+async fn greeted_by(parts: [Puppet; 2]) -> (WebSocketStream<DuplexStream>, [Puppet; 2]) {
+    let (near, far) = tokio::io::duplex(1024);
     let service = parts.clone();
     let opening = connection::Opening {
         parts: service.parts(),
@@ -108,6 +125,18 @@ async fn a_part_that_woke_while_the_socket_was_full_is_heard_afterwards() {
     short.say(&[2]);
     assert_eq!(next(&mut client).await.len(), 100_000);
     assert_eq!(next(&mut client).await, [2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_walker_leaves_unsent_during_a_turn_is_sent_with_no_other_reason_to_wake() {
+    let followed = Puppet::default();
+    followed.0.lock().rides = true;
+    let (mut client, _) = greeted_by([followed.clone(), Puppet::default()]).await;
+    followed.0.lock().walked = Some(Parcel::new(vec![vec![1; 100_000].into()]));
+    followed.0.lock().waker.take().unwrap().wake();
+    let start = Instant::now();
+    assert_eq!(next(&mut client).await.len(), 100_000);
+    assert_eq!(start.elapsed(), Duration::ZERO);
 }
 
 #[tokio::test]

@@ -23,7 +23,6 @@ impl Traffic {
     }
 
     pub(super) fn wrote(&self, bytes: usize) {
-        hearth_client::count!("bytes_sent.to_clients", bytes);
         self.written_bytes.fetch_add(bytes as u64, Relaxed);
     }
 

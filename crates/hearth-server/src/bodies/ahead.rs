@@ -15,6 +15,7 @@ use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hearth_core::{Blob, Wait};
+use hearth_replica::consensus::Route;
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -210,9 +211,13 @@ impl Bodies {
     }
 
     fn take_load<const LIGHT: bool>(&self, from: NodeId, texts: Texts<LIGHT>) {
-        let has_no_leader = |shard: &ShardId| self.node.route(*shard).leader.is_none();
-        let leaderless = Vec::from_iter(texts.shards.iter().copied().filter(has_no_leader));
-        let refused = self.receive(&texts.parcels.0, &leaderless);
+        let shards_where = |holds: fn(Route) -> bool| {
+            let shards = texts.shards.iter().copied();
+            Vec::from_iter(shards.filter(|it| holds(self.node.route(*it))))
+        };
+        let leaderless = shards_where(|it| it.leader.is_none());
+        let stalled = shards_where(|it| it.waits_for_room);
+        let refused = self.receive(&texts.parcels.0, &leaderless, stalled);
         let (mut unkept, is_in_epoch) = (texts.shards, self.is_in(texts.epoch));
         unkept.retain(|it| !is_in_epoch || refused.contains(it) || !self.takes_shares(*it));
         if !self.journal.ack(from, texts.load, Keeping::Synced(unkept)) {

@@ -6,6 +6,7 @@
 use hearth_core::{Blob, EditId, Effect, Entry, GroupId, Seq};
 use hearth_replica::machine::Applied;
 use hearth_store::bodies::{Label, Shelf};
+use parking_lot::MutexGuard;
 
 use super::marks::GroupMark;
 use super::parcels::Kind;
@@ -13,12 +14,17 @@ use super::transit::Waiting;
 use super::ward::Ward;
 use super::{Bodies, Origin, Shown, parts};
 
+/// The consensus thread takes texts in, so it must not wait for the whole of a long command.
+const ENTRIES_PER_TURN: usize = 32;
+
 impl Bodies {
     /// Brings the cache in line with the entries of a command.
     pub(super) fn follow(&self, ward: &Ward, applied: &Applied) {
         let marks = &mut *ward.marks.lock();
         let mut transit = self.transit.lock();
-        let (catalog, has_left) = (self.node.catalog(), self.has_left());
+        // A purge or an order to leave that comes after this look waits for the lock, and then finds the texts.
+        let look = || (self.node.catalog(), self.has_left());
+        let ((mut catalog, mut has_left), mut count) = (look(), 0_usize);
         let losses = ward.records.losses();
         for (group, entries) in &applied.groups {
             let mark = marks.groups.entry(*group).or_default();
@@ -26,6 +32,11 @@ impl Bodies {
                 // The cache has followed it before a restart, or it has just been listed as unswept.
                 if entry.seq <= mark.seq {
                     continue;
+                }
+                count += 1;
+                if count.is_multiple_of(ENTRIES_PER_TURN) {
+                    MutexGuard::bump(&mut transit);
+                    (catalog, has_left) = look();
                 }
                 mark.advance(entry.seq, entry.id);
                 // The sweeper may find the state level just before its last command is followed.
@@ -59,7 +70,7 @@ impl Bodies {
     ) {
         let label = Label::new(&group, &entry.author, entry.seq);
         let taken = transit.shelve((entry.id, entry.seq), losses, |body| {
-            self.unwritten.note(body.len());
+            self.unwritten.note(body);
             match post == entry.id {
                 true => ward.records.store_first(label, &post, body),
                 false => ward.records.store(label, &post, body),
@@ -109,7 +120,7 @@ impl Bodies {
                 is_whole = false;
                 continue;
             }
-            self.unwritten.note(body.len());
+            self.unwritten.note(body);
             if shown.part.is_none() && parts::may_have(&ward.parts, &uri.post) {
                 marks.of(group).unswept.insert(seq);
                 ward.to_sweep.notify_one();

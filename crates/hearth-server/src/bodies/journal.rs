@@ -25,7 +25,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::ahead::{Acks, Keeping};
 use super::parcels::Address;
-use crate::node::Peers;
+use crate::node::{Node, Peers};
 use crate::priority::Priority;
 
 /// No more is taken while this much waits for the disk.
@@ -33,8 +33,8 @@ const QUEUED_BYTES: usize = 64 << 20;
 /// The longest that an erasure waits for a sync to share, and the pause after a write has failed.
 const PAUSE: Duration = Duration::from_millis(250);
 const TEND_PERIOD: Duration = Duration::from_secs(1);
-/// Gates send on a common tick. A journal that has written within `BUSY` waits `GATHER` for the rest of them.
-const BUSY: Duration = Duration::from_millis(10);
+/// Gates send on a common tick. A journal that has written within `BUSY` waits for the rest of them, and at least `GATHER`.
+const BUSY: Duration = Duration::from_millis(20);
 const GATHER: Duration = Duration::from_micros(400);
 
 /// A node's journal.
@@ -106,9 +106,9 @@ impl Journal {
         Ok((Arc::new(this), parcels))
     }
 
-    pub(super) fn start(self: &Arc<Self>, peers: Arc<Peers>) -> io::Result<Writer> {
+    pub(super) fn start(self: &Arc<Self>, node: Arc<Node>) -> io::Result<Writer> {
         let (this, builder) = (self.clone(), thread::Builder::new().name("journal".into()));
-        let thread = builder.spawn(move || this.keep_writing(&peers))?;
+        let thread = builder.spawn(move || this.keep_writing(&node))?;
         Ok(Writer(self.clone(), Some(thread)))
     }
 
@@ -151,7 +151,7 @@ impl Journal {
         self.is_stuck.load(Relaxed)
     }
 
-    fn keep_writing(&self, peers: &Peers) {
+    fn keep_writing(&self, node: &Node) {
         Priority::Relaying.take();
         let (mut acked, mut tended, mut has_more) = (Instant::now(), Instant::now(), false);
         loop {
@@ -165,7 +165,11 @@ impl Journal {
             let gathers = !queue.acks.is_empty() && acked.elapsed() < BUSY;
             drop(queue);
             if gathers {
-                thread::sleep(GATHER);
+                thread::sleep(
+                    node.pressure
+                        .wait_for_gates()
+                        .map_or(GATHER, |it| it.max(GATHER)),
+                );
             }
             let (mut file, mut queue) = (self.file.lock(), self.queue());
             let acks = take(&mut queue.acks);
@@ -173,7 +177,7 @@ impl Journal {
             let is_due = !acks.is_empty() || !file.unwritten.is_empty();
             let is_synced = (is_due || file.journal.has_erased()) && file.write();
             if !acks.is_empty() {
-                send(peers, acks, is_synced);
+                send(node.peers(), acks, is_synced);
                 acked = Instant::now();
             }
             if tended.elapsed() >= TEND_PERIOD {
@@ -236,7 +240,7 @@ fn send(peers: &Peers, acks: Vec<(NodeId, u64, Keeping)>, is_synced: bool) {
         by_node.entry(node).or_default().push((load, keeping));
     }
     for (node, acks) in by_node {
-        peers.send(node, &Acks(acks)).ok();
+        peers.send_soon(node, &Acks(acks)).ok();
     }
 }
 

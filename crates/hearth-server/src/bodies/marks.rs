@@ -104,6 +104,14 @@ impl Marks {
         };
     }
 
+    /// Keeps what a restart would, since the state has gone back to its checkpoint and the cache is ahead of it.
+    pub(super) fn rewind(&mut self) {
+        (self.is_level, self.is_surveyed) = (false, false);
+        self.round += 1;
+        self.ask_again(None);
+        (self.groups.values_mut()).for_each(|it| it.inherited = it.seq);
+    }
+
     /// Notes a placement that names this node. If one since the last may have left it out, texts may have
     /// been saved by a majority that it was no part of, so its cache must be filled anew.
     pub(super) fn note_placed(&mut self, version: u64) {
@@ -132,6 +140,11 @@ impl Marks {
     /// Each group's mark.
     pub(super) fn heads(&self) -> Vec<(GroupId, Seq)> {
         Vec::from_iter(self.groups.iter().map(|(group, it)| (*group, it.seq)))
+    }
+
+    pub(super) fn unswept_groups(&self) -> Vec<GroupId> {
+        let unswept = self.groups.iter().filter(|it| !it.1.unswept.is_empty());
+        unswept.map(|it| *it.0).collect()
     }
 
     /// Whether all that can be swept has been, up to `heads`.
@@ -247,6 +260,17 @@ mod tests {
         assert!(marks.is_swept_to(&marks.heads()));
         marks.sweep_again();
         assert!(marks.of(GROUP).sweepable().iter().eq(1..=5));
+    }
+
+    #[test]
+    fn a_rewind_has_nothing_swept_again_but_trusts_no_mark_until_the_state_is_level() {
+        let mut marks = Marks::default();
+        (marks.is_filled, marks.is_level, marks.is_surveyed) = (true, true, true);
+        marks.of(GROUP).advance(1, EditId([0; _]));
+        marks.rewind();
+        assert!(marks.is_filled && marks.unswept_groups().is_empty());
+        assert!(!marks.is_level && !marks.is_surveyed && !marks.of(GROUP).is_settled(1));
+        assert_eq!((marks.round, marks.heads()), (1, vec![(GROUP, 1)]));
     }
 
     #[test]

@@ -103,7 +103,7 @@ impl Mender {
     /// Makes a round if one is due. After `None` it must be made again.
     async fn mend(&mut self) -> Option<()> {
         let (bodies, ward, began) = (self.bodies.clone(), self.ward.clone(), Instant::now());
-        let (round, is_ready, holes, unasked) = {
+        let (round, is_ready, has_holes, has_unasked) = {
             let mut marks = ward.marks.lock();
             if let Some(since) = marks.asks_owners_since
                 && began - self.owners_asked >= NEWS_PERIOD.max((began - since) / 2)
@@ -111,8 +111,12 @@ impl Mender {
                 self.owners_asked = began;
                 marks.ask_again(None);
             }
-            let (holes, unasked) = (marks.count(|it| &it.holes), marks.count(|it| &it.unasked));
-            (marks.round, marks.is_surveyed, holes, unasked)
+            let (mut has_holes, mut has_unasked) = (false, false);
+            for mark in marks.groups.values() {
+                has_holes |= !mark.holes.is_empty();
+                has_unasked |= !mark.unasked.is_empty();
+            }
+            (marks.round, marks.is_surveyed, has_holes, has_unasked)
         };
         let catalog = bodies.node.catalog();
         bodies.note_placement(&catalog, &ward);
@@ -121,7 +125,7 @@ impl Mender {
             let fell_short = |it: Mended| !it.absent.is_empty() || it.lacks_room;
             (ward.mended_for(lent_at)).is_none_or(|it| fell_short(it) && began >= self.news_at)
         });
-        let is_due = is_awaited || unasked > 0 || holes > 0 && began >= self.news_at;
+        let is_due = is_awaited || has_unasked || has_holes && began >= self.news_at;
         if !is_ready || !is_due || !bodies.is_replica(&catalog, ward.shard) {
             return Some(());
         }
@@ -134,7 +138,7 @@ impl Mender {
             self.confirm().await?;
         }
         let mut heads = ward.marks_in(round)?.heads();
-        if !is_awaited && unasked > 0 {
+        if !is_awaited && has_unasked {
             sleep(GRACE).await;
         }
         let mut fellows = catalog.holders(ward.shard);

@@ -6,7 +6,7 @@
 //! | It waits there for as long as its edit can be decided. | [`transit`], [`latecomers`], [`needless`] |
 //! | Applying the entry caches it, erases what it outdates, and moves the group's mark. | [`intake`], [`marks`] |
 //! | If too few have said so, they are asked before the sender hears "saved", and given what they lack. | [`synced`], [`handover`] |
-//! | The shelves are synced, and then the marks are stored. | [`ward`] |
+//! | The shelves are synced, the journal lets go, and the marks are stored. | [`shelved`], [`ward`] |
 //! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
 //! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
 //! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
@@ -48,6 +48,7 @@ mod report;
 mod reshown;
 mod room;
 mod share;
+mod shelved;
 mod stalled;
 mod stock;
 mod stopping;
@@ -158,7 +159,7 @@ impl Bodies {
         let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
         let (journal, parcels) = Journal::open(&folder)?;
         let transit = Transit::new(journal.clone(), &parcels);
-        let writer = journal.start(node.peers().clone())?;
+        let writer = journal.start(node.clone())?;
         let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
             cache: BodyCache::new(folder).with_file_limit(descriptors / 4),
@@ -371,6 +372,18 @@ impl Observer for Bodies {
     fn before_leave(&self, shard: ShardId) -> io::Result<()> {
         self.caught_up.remove(shard);
         self.give_up(&*self.open_ward(shard)?)
+    }
+
+    fn rewinding(&self, shard: ShardId) {
+        self.caught_up.remove(shard);
+        match self.open_ward(shard) {
+            Ok(ward) => {
+                // A body on its way in may have been checked against the old state.
+                ward.void_tickets();
+                ward.marks.lock().rewind();
+            }
+            Err(error) => self.fail(error),
+        }
     }
 
     fn replaced(&self, shard: ShardId) {

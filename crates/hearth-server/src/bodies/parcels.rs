@@ -122,7 +122,8 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
 }
 
 impl Shipment {
-    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep, and the places of all.
+    /// Adds the texts that came with a genuine run, and gives those that the replicas are to keep, and the places of
+    /// all but those that are flagged as uncached without their author's signature.
     pub(crate) fn add(
         &mut self,
         shard: ShardId,
@@ -149,7 +150,7 @@ impl Shipment {
             });
             let text = || (attached.edit, shown, attached.bytes.clone());
             cacheable.extend(kind.is_cached().then(text));
-            places.push(attached.edit);
+            places.extend((kind != Kind::Uncached).then_some(attached.edit));
         }
         (cacheable, places)
     }

@@ -71,8 +71,11 @@ impl Stock for OfShard<'_> {
     }
 
     fn records(&self, posts: &[&EditId]) -> Vec<Option<Bytes>> {
-        let shelf = self.records.as_ref().filter(|_| !posts.is_empty());
-        shelf.map_or_else(|| vec![None; posts.len()], |it| it.get_all(posts))
+        match (&self.records, posts) {
+            (Some(shelf), [post]) => vec![shelf.get(post)],
+            (Some(shelf), [_, _, ..]) => shelf.get_all(posts),
+            _ => vec![None; posts.len()],
+        }
     }
 
     fn part(&self, post: &EditId, place: u8) -> Option<Bytes> {

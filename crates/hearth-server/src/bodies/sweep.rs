@@ -125,9 +125,9 @@ impl Sweeper {
         self.bodies.is_indexed(self.ward.shard).then_some(())?;
         let began = *self.began.get_or_insert_with(Instant::now);
         self.survey(is_level).await?;
-        let heads = self.ward.marks_in(self.round)?.heads();
+        let unswept = self.ward.marks_in(self.round)?.unswept_groups();
         let mut has_more = false;
-        for (group, _) in heads {
+        for group in unswept {
             has_more |= !self.unready.contains(&group) && self.sweep_some(group).await?;
         }
         match has_more {

@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::transit::HELD_BYTES;
 use super::{Bodies, TEND_PERIOD};
 
 /// The loops are woken early after this much has been cached, so that a burst goes at the disk's pace.
@@ -28,7 +29,8 @@ const SCRUB_REST: Duration = Duration::from_secs(20);
 pub(super) struct Unwritten(AtomicUsize, watch::Sender<()>);
 
 impl Unwritten {
-    pub(super) fn note(&self, size_bytes: usize) {
+    pub(super) fn note(&self, body: &[u8]) {
+        let size_bytes = HELD_BYTES + body.len();
         if self.0.fetch_add(size_bytes, Relaxed) % WAKE_BYTES + size_bytes >= WAKE_BYTES {
             self.wake();
         }
@@ -42,17 +44,17 @@ impl Unwritten {
 impl Bodies {
     pub(super) fn start_tending(self: &Arc<Self>) {
         self.repeat(|this| this.tend(&this.cache));
-        self.repeat(|this| this.sync_shelved().map(|()| false));
+        self.repeat(Self::sync_shelved);
         self.repeat(|this| {
-            this.release_shelved();
-            Ok(false)
+            this.release_erased();
+            Ok(TEND_PERIOD)
         });
         self.repeat(|this| this.tend(&this.parts));
-        self.repeat(|this| this.erase_purged(false).map(|()| false));
-        self.repeat(|this| this.erase_purged(true).map(|()| false));
+        self.repeat(|this| this.erase_purged(false).map(|()| TEND_PERIOD));
+        self.repeat(|this| this.erase_purged(true).map(|()| TEND_PERIOD));
         self.repeat(|this| {
             this.cache_latecomers();
-            Ok(false)
+            Ok(TEND_PERIOD)
         });
         tokio::spawn(self.clone().keep_scrubbing(|this| &this.cache));
         tokio::spawn(self.clone().keep_scrubbing(|this| &this.parts));
@@ -77,27 +79,27 @@ impl Bodies {
         }
     }
 
-    /// Does `work` each period, and again at once if it gives `true`.
-    fn repeat(self: &Arc<Self>, work: fn(&Self) -> io::Result<bool>) {
+    /// Does `work` again after each pause that it gives.
+    fn repeat(self: &Arc<Self>, work: fn(&Self) -> io::Result<Duration>) {
         let (this, mut wakes) = (self.clone(), self.unwritten.1.subscribe());
         tokio::spawn(async move {
             loop {
                 let worker = this.clone();
-                match spawn_blocking(move || work(&worker)).await {
-                    Ok(Ok(true)) => continue,
-                    Ok(Err(error)) => this.fail(error),
-                    _ => {}
+                let done = spawn_blocking(move || work(&worker)).await.ok();
+                let pause = done.and_then(|it| it.map_err(|error| this.fail(error)).ok());
+                if pause != Some(Duration::ZERO) {
+                    let pause = pause.unwrap_or(TEND_PERIOD);
+                    timeout(pause, wakes.changed()).await.ok();
                 }
-                timeout(TEND_PERIOD, wakes.changed()).await.ok();
             }
         });
     }
 
-    fn tend(&self, cache: &BodyCache) -> io::Result<bool> {
+    fn tend(&self, cache: &BodyCache) -> io::Result<Duration> {
         let has_more = cache.tend()?;
         for shard in cache.take_damaged() {
             self.open_ward(shard)?.void()?;
         }
-        Ok(has_more)
+        Ok(TEND_PERIOD * u32::from(!has_more))
     }
 }

@@ -3,13 +3,12 @@
 //! | A text is | Until |
 //! |---|---|
 //! | Waiting | Its entry or a [late look](super::latecomers) moves it to its shelf, or it is found [needless](super::needless). |
-//! | Shelved | The shelf has synced it, or has erased it. If the shelf may have lost it, it waits again. |
+//! | [Shelved](super::shelved) | The shelf has synced it, or has erased it. If the shelf may have lost it, it waits again. |
 //!
 //! Safety: each text that may be cached has a copy in the [`journal`](super::journal) for all that time and
 //! no longer. No clock ends its wait, and none is pushed out for room. Texts that do not fit are refused.
 
 use std::collections::hash_map::Entry;
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,14 +17,13 @@ use foldhash::HashMap;
 use hearth_client::count;
 use hearth_core::{Blob, EditId, GroupId, Record, Seq};
 use hearth_replica::ShardId;
-use hearth_store::bodies::Holding;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::Bodies;
 use super::journal::Journal;
-use super::needless::Need;
 use super::parcels::{Address, Kind, Parcel, unpack};
+use super::shelved::{Shelved, Unsynced};
 
 /// Past this much memory, texts that arrive are refused.
 const TRANSIT_BYTES: usize = 128 << 20;
@@ -33,23 +31,24 @@ const TRANSIT_BYTES: usize = 128 << 20;
 const LITTLE_BYTES: usize = 1 << 20;
 /// The most that is taken for shards with no leader, whose texts may have to wait for hours.
 const LEADERLESS_BYTES: usize = 16 << 20;
+/// A replica that waits for room on its disk takes no texts while this many wait. They would use up the
+/// disk's reserve, since their entries cannot come. Each may take a page, so they are counted and not weighed.
+const STALLED_TEXTS: usize = 64;
 /// What a text takes beside its bytes.
-const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>();
+pub(super) const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>();
 /// A text that no entry has taken after this long may have come behind its entry.
 const LATE: Duration = Duration::from_millis(400);
-/// How long a shelf that has lost a text is left in peace.
-const AFTER_LOSS: Duration = Duration::from_secs(3);
 
 pub(super) struct Transit {
     waiting: Mutex<Waiting>,
     /// The shelved texts that have been looked at. Where both are held, it is taken before `waiting`.
-    unsynced: Mutex<Vec<Shelved>>,
+    pub(super) unsynced: Mutex<Unsynced>,
     pub(super) arrivals: Notify,
 }
 
 pub(super) struct Waiting {
     pub(super) by_edit: HashMap<EditId, Held>,
-    shelved: Vec<Shelved>,
+    pub(super) shelved: Vec<Shelved>,
     room: Room,
     journal: Arc<Journal>,
 }
@@ -60,6 +59,13 @@ struct Room {
     size_bytes: usize,
     leaderless_bytes: usize,
     group_bytes: HashMap<GroupId, usize>,
+}
+
+/// What is left to do for texts that have been dropped. It is summed up first, since applying waits for the lock.
+#[derive(Default)]
+pub(super) struct Gone {
+    room: Room,
+    copies: Vec<u64>,
 }
 
 pub(super) struct Held {
@@ -79,14 +85,6 @@ pub(super) struct Held {
     /// Whether its shelf has lost it.
     pub(super) was_lost: bool,
     came_leaderless: bool,
-}
-
-struct Shelved {
-    edit: EditId,
-    held: Held,
-    seq: Seq,
-    /// The shelf's count of losses before it was put there.
-    losses: u64,
 }
 
 impl Held {
@@ -125,15 +123,34 @@ impl Room {
         *self.group_bytes.entry(held.address.group).or_default() += held.size_bytes();
     }
 
-    fn free(&mut self, held: &Held) {
-        self.size_bytes -= held.size_bytes();
-        self.leaderless_bytes -= usize::from(held.came_leaderless) * held.size_bytes();
-        if let Entry::Occupied(mut own) = self.group_bytes.entry(held.address.group) {
-            *own.get_mut() -= held.size_bytes();
-            if *own.get() == 0 {
-                own.remove();
+    fn free(&mut self, part: Self) {
+        self.size_bytes -= part.size_bytes;
+        self.leaderless_bytes -= part.leaderless_bytes;
+        for (group, size_bytes) in part.group_bytes {
+            if let Entry::Occupied(mut own) = self.group_bytes.entry(group) {
+                *own.get_mut() -= size_bytes;
+                if *own.get() == 0 {
+                    own.remove();
+                }
             }
         }
+    }
+}
+
+impl Extend<Held> for Gone {
+    fn extend<I: IntoIterator<Item = Held>>(&mut self, texts: I) {
+        for held in texts {
+            self.room.take(&held);
+            self.copies.extend(held.copy);
+        }
+    }
+}
+
+impl FromIterator<Held> for Gone {
+    fn from_iter<I: IntoIterator<Item = Held>>(texts: I) -> Self {
+        let mut gone = Self::default();
+        gone.extend(texts);
+        gone
     }
 }
 
@@ -184,12 +201,8 @@ impl Transit {
     /// Lets go of some texts wherever they are, and overwrites their copies, durably. Says whether it could.
     pub(super) fn erase(&self, goes: impl Fn(&Held) -> bool) -> bool {
         let (mut unsynced, mut waiting) = (self.unsynced.lock(), self.lock());
-        unsynced.append(&mut waiting.shelved);
-        waiting.release(
-            unsynced
-                .extract_if(.., |it| goes(&it.held))
-                .map(|it| it.held),
-        );
+        unsynced.gather(&mut waiting);
+        waiting.release(unsynced.take(&goes).collect());
         waiting.forget_all(|_, held| goes(held));
         let journal = waiting.journal.clone();
         drop((waiting, unsynced));
@@ -229,7 +242,7 @@ impl Waiting {
         }
         drop(queue);
         if !replaced.is_empty() {
-            self.release(replaced);
+            self.release(replaced.into_iter().collect());
         }
         refused
     }
@@ -258,12 +271,7 @@ impl Waiting {
         let kind = held.get().kind;
         if kind.is_cached() {
             let held = cache(&held.get().body).then(|| held.remove())?;
-            self.shelved.push(Shelved {
-                edit,
-                held,
-                seq,
-                losses,
-            });
+            self.shelved.push(Shelved::new((edit, seq), held, losses));
         }
         Some(kind)
     }
@@ -274,19 +282,20 @@ impl Waiting {
             && goes(held.get())
         {
             let held = held.remove();
-            self.release([held]);
+            self.release([held].into_iter().collect());
         }
     }
 
     /// The same for every text that waits.
     pub(super) fn forget_all(&mut self, mut goes: impl FnMut(&EditId, &mut Held) -> bool) {
-        let gone = Vec::from_iter(self.by_edit.extract_if(|edit, held| goes(edit, held)));
-        self.release(gone.into_iter().map(|it| it.1));
+        let gone = self.by_edit.extract_if(|edit, held| goes(edit, held));
+        let gone = gone.map(|it| it.1).collect();
+        self.release(gone);
     }
 
-    fn release(&mut self, texts: impl IntoIterator<Item = Held>) {
-        let freed = texts.into_iter().inspect(|held| self.room.free(held));
-        self.journal.erase(freed.filter_map(|held| held.copy));
+    pub(super) fn release(&mut self, Gone { room, copies }: Gone) {
+        self.room.free(room);
+        self.journal.erase(copies);
     }
 }
 
@@ -296,64 +305,28 @@ impl Bodies {
         &self.transit.arrivals
     }
 
-    /// Takes in a load, and names the shards whose texts did not all fit.
-    pub(super) fn receive(&self, parcels: &Bytes, leaderless: &[ShardId]) -> Vec<ShardId> {
+    /// Takes in a load, and names the shards whose texts did not all fit. The `stalled` ones wait for room on the disk.
+    pub(super) fn receive(
+        &self,
+        parcels: &Bytes,
+        leaderless: &[ShardId],
+        stalled: Vec<ShardId>,
+    ) -> Vec<ShardId> {
         let mut waiting = self.transit.lock();
+        let mut refused = stalled;
+        refused.retain(|_| waiting.by_edit.len() >= STALLED_TEXTS);
         // A purge or an order to leave that comes after this look finds the texts.
         let (catalog, has_left) = (self.node.catalog(), self.has_left());
-        let is_wanted = |it: &Held| !has_left && !catalog.orders().purged.contains_key(&it.post);
-        let refused = waiting.receive(parcels, leaderless, is_wanted);
+        let is_wanted = |it: &Held| {
+            !has_left
+                && !refused.contains(&it.address.shard)
+                && !catalog.orders().purged.contains_key(&it.post)
+        };
+        let unfit = waiting.receive(parcels, leaderless, is_wanted);
+        refused.extend(unfit);
         drop(waiting);
         self.transit.arrivals.notify_waiters();
         refused
-    }
-
-    /// Syncs the shelves that have been given texts, and lets go of those.
-    pub(super) fn sync_shelved(&self) -> io::Result<()> {
-        for ward in self.wards() {
-            ward.records.sync()?;
-        }
-        self.release_shelved();
-        Ok(())
-    }
-
-    /// Lets go of the shelved texts that their shelves have synced or erased. It waits for no sync of its own,
-    /// so that a slow one holds up no erasure.
-    pub(super) fn release_shelved(&self) {
-        let mut unsynced = self.transit.unsynced.lock();
-        unsynced.append(&mut self.transit.lock().shelved);
-        let wards = self.wards.read().clone();
-        let holding = |it: &Shelved| {
-            let (holding, seq) =
-                (wards.get(&it.held.address.shard)?.records).holding_of(&it.held.post)?;
-            seq.is_none_or(|seq| seq == it.seq).then_some(holding)
-        };
-        let holdings = Vec::from_iter(unsynced.iter().map(holding));
-        // Only now, since a loss is counted once its texts can no longer be found.
-        let (mut losses, mut over, mut lost) = (HashMap::default(), Vec::new(), Vec::new());
-        for (shelved, holding) in std::mem::take(&mut *unsynced).into_iter().zip(holdings) {
-            let Address { shard, group, .. } = shelved.held.address;
-            let count = || wards.get(&shard).map(|it| it.records.settled_losses());
-            let is_over = || {
-                let need = self.need_of(shard, (group, shelved.edit, shelved.held.post));
-                matches!(need, Some(Need::Over))
-            };
-            let mut may_be_lost =
-                || *losses.entry(shard).or_insert_with(count) != Some(shelved.losses);
-            match holding {
-                Some(Holding::Unsynced) => unsynced.push(shelved),
-                None if may_be_lost() && !is_over() => lost.push(shelved),
-                _ => over.push(shelved.held),
-            }
-        }
-        let mut waiting = self.transit.lock();
-        for Shelved { edit, mut held, .. } in lost {
-            (held.look_at, held.was_lost) = (Instant::now() + AFTER_LOSS, true);
-            // A copy that has come since may not be on the disk.
-            held.came = waiting.by_edit.get(&edit).map_or(held.came, |it| it.came);
-            over.extend(waiting.by_edit.insert(edit, held));
-        }
-        waiting.release(over);
     }
 }
 

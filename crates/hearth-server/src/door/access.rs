@@ -1,15 +1,18 @@
 //! Who may read a group: anyone if it is public, and else its current members, by a key that they
 //! have not revoked. A seal that lists the loss of a ban, a leaving, a revocation or a change to
-//! private stands in for it.
+//! private stands in for it, and a [`Loss`] keeps out whoever may have been shut out unknown.
+//!
+//! `whole_since` is the epoch since whose start the group's shard has lost nothing.
 
 use std::fmt::Display;
 
 use hearth_core::page::{Core, Member, Seal};
-use hearth_core::wire::call::{BodyRef, Verdicts};
-use hearth_core::wire::{Call, Outsider, Pass, Problem, ProblemCode};
-use hearth_core::{Did, PageKey, Seq, Standing, Verdict};
+use hearth_core::wire::call::{BodyRef, GetMembers, Members, Verdicts};
+use hearth_core::wire::{Awaits, Call, Outsider, Pass, Problem, ProblemCode};
+use hearth_core::{Did, PageKey, PublicKey, Seq, Standing, Verdict};
 use hearth_replica::machine::GroupReader;
 
+use super::loss::Loss;
 use crate::pass::Asker;
 
 /// Refuses a group that does not exist, as far as a replica that may be `stale` can tell.
@@ -26,6 +29,7 @@ pub(crate) fn check_exists(group: &GroupReader, stale: bool) -> Result<(), Probl
 /// This then gives the entry that ended their membership, which is the last that they are told of.
 pub(crate) fn check_call(
     group: &GroupReader,
+    whole_since: u32,
     call: &Call,
     asker: &Asker,
     stale: bool,
@@ -33,7 +37,8 @@ pub(crate) fn check_call(
     if !call.needs_access() {
         return Ok(None);
     }
-    match check(group, asker, stale) {
+    match check(group, whole_since, asker, stale) {
+        Err(refusal) if is_own(call, asker) && refusal.awaits.is_some() => Ok(None),
         Err(refusal) if is_own(call, asker) => match check_author(group, asker, stale) {
             Ok((_, end)) => Ok(Some(end)),
             Err(_) => Err(refusal),
@@ -59,25 +64,34 @@ pub(crate) fn is_own(call: &Call, asker: &Asker) -> bool {
 ///
 /// A `stale` replica may lack the entry that lets them in, be that their joining or a change to
 /// public. So it gives no reason for a refusal but that it cannot tell.
-pub(crate) fn check(group: &GroupReader, asker: &Asker, stale: bool) -> Result<(), Problem> {
-    judge(group, asker, Core::is_public).map_err(|it| if stale { unconfirmed() } else { it })
+pub(crate) fn check(
+    group: &GroupReader,
+    whole_since: u32,
+    asker: &Asker,
+    stale: bool,
+) -> Result<(), Problem> {
+    let judged = judge(group, whole_since, asker, Core::is_public);
+    judged.map_err(|it| if stale { unconfirmed() } else { it })
 }
 
 /// Judges `asker` by a replica that has long been unconfirmed, and so may have missed a change to private.
-pub(super) fn check_as_private(group: &GroupReader, asker: &Asker) -> Result<(), Problem> {
-    judge(group, asker, |_| false).map_err(|_| unconfirmed())
+pub(super) fn check_as_private(
+    group: &GroupReader,
+    whole_since: u32,
+    asker: &Asker,
+) -> Result<(), Problem> {
+    judge(group, whole_since, asker, |_| false).map_err(|_| unconfirmed())
 }
 
-#[expect(
-    clippy::indexing_slicing,
-    reason = "a read gives one result for each key"
-)]
-fn judge(group: &GroupReader, asker: &Asker, is_public: fn(&Core) -> bool) -> Result<(), Problem> {
-    let (_, pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
-    let public = pages[0].core().is_some_and(is_public);
-    let seal = pages[0].core().and_then(|core| core.seal.as_deref());
+fn judge(
+    group: &GroupReader,
+    whole_since: u32,
+    asker: &Asker,
+    is_public: fn(&Core) -> bool,
+) -> Result<(), Problem> {
+    let loss = Loss::of(group, whole_since)?;
     match asker {
-        _ if public => Ok(()),
+        _ if loss.core().is_some_and(is_public) => Ok(()),
         Asker::Operator => Ok(()),
         Asker::Anyone => Err(ProblemCode::AuthRequired
             .because("this group is private; send a member's pass with the request")),
@@ -85,7 +99,7 @@ fn judge(group: &GroupReader, asker: &Asker, is_public: fn(&Core) -> bool) -> Re
             .is_member(&pass.author, pass.key)
             .map_err(unreadable)?
         {
-            (_, true) => check_member(seal, pass),
+            (_, true) => check_device(&loss, pass.author, pass.key),
             _ => Err(Problem {
                 asker: outsider(group, pass)?.map(Box::new),
                 ..ProblemCode::Forbidden.because(
@@ -97,16 +111,102 @@ fn judge(group: &GroupReader, asker: &Asker, is_public: fn(&Core) -> bool) -> Re
     }
 }
 
+/// Judges a current member's device at a node. A relay judges nobody while a seal has doubts.
+fn check_device(loss: &Loss, did: Did, key: PublicKey) -> Result<(), Problem> {
+    let seal = loss.core().and_then(|core| core.seal.as_deref());
+    check_member(seal, loss.vouched(did)?.as_deref(), did, key)?;
+    match loss.doubts(did, key)? {
+        true => Err(waits(
+            Awaits::Seal,
+            "this group is private and sealed, since the host may have lost a ban; try again once \
+             its owner and moderators are back, or the operator has ended the seal",
+        )),
+        false => Ok(()),
+    }
+}
+
 /// The rule for a current member of a private group, whose key is not revoked. Nodes and [relays](super::Roster)
 /// both judge by it, so any further reason to refuse such a member belongs here.
-pub(super) fn check_member(seal: Option<&Seal>, pass: &Pass) -> Result<(), Problem> {
-    if seal.is_some_and(|it| it.shuts_out(pass.author, pass.key)) {
+///
+/// If only the member's root key and some devices may read, those are `vouched`.
+pub(super) fn check_member(
+    seal: Option<&Seal>,
+    vouched: Option<&[PublicKey]>,
+    did: Did,
+    key: PublicKey,
+) -> Result<(), Problem> {
+    if seal.is_some_and(|it| it.shuts_out(did, key)) {
         return Err(ProblemCode::Forbidden.because(
             "this group is private, and its seal waits for a lost edit that put this member \
              out or revoked this key; try again once that is back or waived",
         ));
     }
+    if vouched.is_some_and(|it| !it.contains(&key) && Did::of(&key) != did) {
+        return Err(waits(
+            Awaits::Vouch,
+            "this group is private, and the host may have lost this device's revocation; have the \
+             member's root key vouch for it, or the operator waive that",
+        ));
+    }
     Ok(())
+}
+
+fn waits(awaits: Awaits, message: &str) -> Problem {
+    Problem {
+        awaits: Some(awaits),
+        ..ProblemCode::Forbidden.because(message)
+    }
+}
+
+/// Keeps a list of members from letting anyone in elsewhere whom a loss keeps out here.
+pub(super) fn qualify_members(
+    group: &GroupReader,
+    whole_since: u32,
+    (get, found): (&GetMembers, &mut Members),
+    asker: &Asker,
+) -> Result<(), Problem> {
+    if whole_since <= 1 {
+        return Ok(());
+    }
+    let loss = Loss::of(group, whole_since)?;
+    if matches!(asker, Asker::Operator) {
+        (found.sealed, found.lost) = (loss.is_sealed(), loss.wary_since());
+        for row in &mut found.members {
+            row.vouched = loss.vouched(row.did)?;
+        }
+    }
+    // A personal server asks so before it gives a peer anything. To give no row would say that the key is revoked.
+    let is_private = !loss.core().is_some_and(Core::is_public);
+    match get.did.zip(get.key) {
+        Some((did, key)) if is_private && !found.members.is_empty() => {
+            check_device(&loss, did, key)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether a group's devices need vouching while it is private.
+pub(crate) fn is_wary(group: &GroupReader, whole_since: u32) -> Result<bool, Problem> {
+    Ok(Loss::of(group, whole_since)?.wary_since().is_some())
+}
+
+/// The devices of a current member's that are vouched for, if the group is private and the others may not read it.
+pub(crate) fn vouched(
+    group: &GroupReader,
+    whole_since: u32,
+    pass: &Pass,
+) -> Result<Option<Vec<PublicKey>>, Problem> {
+    if whole_since <= 1
+        || !(group
+            .is_member(&pass.author, pass.key)
+            .map_err(unreadable)?)
+        .1
+    {
+        return Ok(None);
+    }
+    let loss = Loss::of(group, whole_since)?;
+    let vouched = loss.vouched(pass.author)?;
+    Ok(vouched.filter(|_| !loss.core().is_some_and(Core::is_public)))
 }
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a
@@ -159,10 +259,15 @@ pub(crate) fn check_author(
 
 /// Anyone can sign a run and ask for its verdicts. Unless they may read the group, the reply's
 /// number is the highest that those verdicts give, or it would show how busy a private group is.
-pub(super) fn withhold_head(group: &GroupReader, asker: &Asker, found: &mut Verdicts) {
+pub(super) fn withhold_head(
+    group: &GroupReader,
+    whole_since: u32,
+    asker: &Asker,
+    found: &mut Verdicts,
+) {
     // A stale list of members may name someone who has since been banned.
     let asker = if found.stale { &Asker::Anyone } else { asker };
-    if check(group, asker, found.stale).is_err() {
+    if check(group, whole_since, asker, found.stale).is_err() {
         let numbers = found.verdicts.iter().filter_map(|it| match it.verdict {
             Verdict::Saved(seq) => Some(seq),
             Verdict::Rejected(_) => None,

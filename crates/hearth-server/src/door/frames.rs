@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashSet;
+use hearth_client::count;
 use hearth_core::log::frame::Outgoing;
 use hearth_core::{Blob, ChannelNo, Entry, Frame, GroupId, Section, Seq, SigningKey};
 use hearth_replica::machine::Entries;
@@ -14,12 +15,12 @@ const FRAME_BYTES: usize = 512 << 10;
 /// Consecutive entries.
 pub(crate) struct Unsealed {
     entries: Entries,
-    /// One for each entry, which is absent if that pins no body, or none at all.
+    /// One for each entry that may fit in the frame, which is absent if that pins no body. Bare entries have none at all.
     bodies: Vec<Option<Result<Bytes, Refusal>>>,
 }
 
 impl Door<'_> {
-    /// Gives entries those of their bodies that are here and may be shown.
+    /// Gives entries those of their bodies that are here and may be shown, until they fill a frame.
     ///
     /// A post's state is dearer to read than its body, and the cache changes with the log. But
     /// entries can be read a moment before the cache has seen them. So it is taken at its word that a
@@ -51,10 +52,16 @@ impl Door<'_> {
             }
             body.ok_or(Refusal::NotAtHand)
         };
-        let held = all.iter().zip(in_transit).enumerate();
-        let mut bodies = Vec::from_iter(held.map(|(place, (entry, in_transit))| {
-            Some(body_of(place, Version::made_by(entry)?, in_transit))
-        }));
+        let (mut bodies, mut size_bytes) = (Vec::with_capacity(all.len()), 0);
+        for ((entry, encoded), in_transit) in entries.iter().zip(in_transit) {
+            let body = Version::made_by(entry).map(|it| body_of(bodies.len(), it, in_transit));
+            size_bytes += encoded.len() + body.iter().flatten().map(Bytes::len).sum::<usize>();
+            bodies.push(body);
+            if size_bytes >= FRAME_BYTES {
+                break;
+            }
+        }
+        count!("bytes_read_for_frames", size_bytes);
         for (place, now) in doubtful.into_iter().zip(self.current(&posts)) {
             match now {
                 Ok(now) if now.version == all[place].id => {}
@@ -76,9 +83,9 @@ impl Unsealed {
     /// Whether a body that readers would ask for may yet come.
     pub(crate) fn lacks_a_body(&self) -> bool {
         let mut lacking = HashSet::default();
-        for (entry, body) in self.entries.entries().iter().zip(&self.bodies) {
-            match (entry.content(), body) {
-                (Some((post, _)), Some(Err(Refusal::NotAtHand))) => lacking.insert(post),
+        for (place, entry) in self.entries.entries().iter().enumerate() {
+            match (entry.content(), self.bodies.get(place)) {
+                (Some((post, _)), Some(Some(Err(Refusal::NotAtHand)))) => lacking.insert(post),
                 (Some((post, _)), _) => lacking.remove(&post),
                 (None, _) => false,
             };
@@ -97,7 +104,8 @@ impl Unsealed {
         let entries = self.entries.outgoing().enumerate();
         let outgoing = entries.map_while(move |(place, entry)| {
             let body = (self.bodies.get(place)).and_then(|body| body.as_ref()?.as_deref().ok());
-            let fits = size_bytes < FRAME_BYTES;
+            let is_seen_to = self.bodies.is_empty() || place < self.bodies.len();
+            let fits = is_seen_to && size_bytes < FRAME_BYTES;
             size_bytes += entry.bytes.len() + body.map_or(0, <[u8]>::len);
             fits.then_some(Outgoing { body, ..entry })
         });

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | May this version's body leave? | [`rule`], for [`frames`], [`replies`] and other nodes alike |
 //! | Which bodies must a waiting frame lose? | [`Withdrawal`] |
-//! | May this asker have a reply? | [`access`], after the bodies are attached |
+//! | May this asker have a reply? | [`access`], after the bodies are attached, with what a [`loss`] leaves in doubt |
 //! | May this follower have a frame? | [`Exclusions`], which gives the [`Admitted`] that sending takes |
 //! | May a relay let this member in? | The [`Roster`], by the same rule of [`access`] |
 //! | What may a server with no replica pass on? | What its [`upstream`]'s door has cleared, [`texts`] that no entry has withdrawn since, and [`attachments`] whose record that has |
@@ -20,6 +20,7 @@ pub(crate) mod access;
 mod attachments;
 mod exclusions;
 mod frames;
+mod loss;
 mod replies;
 mod roster;
 mod rule;
@@ -104,6 +105,8 @@ pub(crate) struct Door<'a> {
     core: Arc<Page>,
     /// See [`rule::awaits_losses`].
     awaits_losses: bool,
+    /// The epoch since whose start the shard has lost nothing.
+    whole_since: u32,
     catalog: Arc<Catalog>,
     stock: Box<dyn Stock + 'a>,
 }
@@ -116,9 +119,9 @@ impl<'a> Door<'a> {
         catalog: Arc<Catalog>,
         stock: impl Stock + 'a,
     ) -> Result<Self, Problem> {
-        let is_whole_since = |epoch: u32| catalog.keeps_bodies(shard, epoch.into());
+        let whole_since = catalog.whole_since(shard) as u32;
         // Before the core, or a seal that began in between would pass for one that is over.
-        let lineage = (!is_whole_since(1)).then(|| group.memo(&LineageOf));
+        let lineage = (whole_since > 1).then(|| group.memo(&LineageOf));
         let lineage = lineage.transpose().map_err(unreadable)?.flatten();
         let (_, mut pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
         let core = pages.remove(0);
@@ -126,7 +129,8 @@ impl<'a> Door<'a> {
         Ok(Self {
             id,
             group,
-            awaits_losses: rule::awaits_losses(&lineage.unwrap_or_default(), seal, is_whole_since),
+            awaits_losses: rule::awaits_losses(&lineage.unwrap_or_default(), seal, whole_since),
+            whole_since,
             core,
             catalog,
             stock: Box::new(stock),

@@ -114,15 +114,15 @@ impl Door<'_> {
                 found.parts = search.parts(get, access::is_own(call, asker), taker(get.hidden)?);
             }
             (_, Reply::GetVerdicts(found)) if !call.needs_access() => {
-                access::withhold_head(&self.group, asker, found);
+                access::withhold_head(&self.group, self.whole_since, asker, found);
             }
             _ => {}
         }
         if stale && call.needs_access() && !self.stock.is_caught_up() {
-            access::check_as_private(&self.group, asker)?;
+            access::check_as_private(&self.group, self.whole_since, asker)?;
         }
         // Last, since what was just read may have been posted after the asker's access ended.
-        if let Some(end) = access::check_call(&self.group, call, asker, stale)? {
+        if let Some(end) = access::check_call(&self.group, self.whole_since, call, asker, stale)? {
             match &mut reply {
                 // They must know whether to ask again. No such reason tells of a hiding.
                 Reply::GetBodies(found) if matches!(call, Call::GetBodies(get) if get.hidden) => {
@@ -132,6 +132,11 @@ impl Door<'_> {
                 Reply::GetParts(found) => found.seq = end,
                 _ => return Err(access::unknown_group(stale)),
             }
+        }
+        if let (Call::GetMembers(get), Reply::GetMembers(found)) = (call, &mut reply) {
+            let judged =
+                access::qualify_members(&self.group, self.whole_since, (get, found), asker);
+            judged.map_err(|it| if stale { access::unconfirmed() } else { it })?;
         }
         // A replica that has not caught up would give out nothing that it fetched, so it cannot say
         // that a body is not to be had.

@@ -4,12 +4,15 @@
 //!
 //! Safety: entries are noted from before the members are fetched, and of two rows the later `since` wins. So each
 //! row is as of the feed's head or later. A relay does not know which keys the group has barred. It therefore
-//! judges nobody who has revoked any key, and nobody in a sealed group.
+//! judges nobody who has revoked any key, and nobody in a sealed group. Within an epoch a device that is vouched
+//! for stays so, and one that the roster has missed goes to a node. A seal may show that nobody was trusted after
+//! all, so the members are fetched again after one.
 
 use foldhash::{HashMap, HashSet};
+use hearth_core::page::SealStep;
 use hearth_core::wire::Pass;
-use hearth_core::wire::call::MemberView;
-use hearth_core::{Did, Effect, Entry, MemberNo, Standing};
+use hearth_core::wire::call::{MemberView, Members};
+use hearth_core::{Did, Effect, Entry, MemberNo, PublicKey, Seq, Standing, limits};
 
 use super::{Admitted, Exclusions, access};
 use crate::node::RevokedList;
@@ -21,11 +24,54 @@ pub(crate) struct Roster {
     changed: HashSet<MemberNo>,
     /// Those who have revoked a key in one of the noted entries.
     revokers: HashSet<Did>,
+    /// The epoch as of which devices need vouching, if the host has lost entries.
+    wary_since: Option<u32>,
+    /// For each member, the devices that are known to be vouched for, unless none needs to be.
+    vouched: HashMap<Did, Option<Vec<PublicKey>>>,
+    /// Whether a noted entry has waived that for everyone.
+    is_waived: bool,
+    /// The entry as of which all the members have been fetched.
+    fetched: Option<Seq>,
+    /// The last noted entry by which a seal waits.
+    sealed: Seq,
 }
 
 impl Roster {
-    /// Takes a row that a node has confirmed, or that an entry has made.
-    pub(crate) fn put(&mut self, row: MemberView) {
+    /// Whether all the members have been fetched, since the last seal.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.fetched >= Some(self.sealed)
+    }
+
+    /// Every row has been [learnt](Self::learn), as of entry `seq` or later.
+    pub(crate) fn finish(&mut self, seq: Seq) {
+        self.fetched = self.fetched.max(Some(seq));
+    }
+
+    /// Takes rows that a node has confirmed.
+    pub(crate) fn learn(&mut self, found: Members) {
+        self.wary_since = self.wary_since.max(found.lost);
+        for mut row in found.members {
+            if found.lost.is_some() {
+                self.trust(row.did, row.vouched.take().as_deref());
+            }
+            self.put(row);
+        }
+    }
+
+    /// Trusts these devices of a member's too, or else all.
+    fn trust(&mut self, did: Did, devices: Option<&[PublicKey]>) {
+        match (self.vouched.entry(did).or_insert(Some(Vec::new())), devices) {
+            (Some(known), Some(devices)) => {
+                known.retain(|it| !devices.contains(it));
+                // A member who keeps naming new devices cannot grow this without end.
+                known.drain(..known.len().saturating_sub(limits::REPORTED_DEVICES));
+                known.extend(devices);
+            }
+            (known, _) => *known = None,
+        }
+    }
+
+    fn put(&mut self, row: MemberView) {
         if (self.members.get(&row.did)).is_none_or(|old| old.since < row.since) {
             self.members.insert(row.did, row);
         }
@@ -50,12 +96,30 @@ impl Roster {
                     since: entry.seq,
                     roles: Vec::new(),
                     timeout_until: None,
+                    vouched: None,
                 });
             }
             Effect::AssignRole { member, .. }
             | Effect::Timeout { member, .. }
             | Effect::Owner { member, .. } => _ = self.changed.insert(member),
             Effect::RevokeKey { .. } => _ = self.revokers.insert(entry.author),
+            _ => {}
+        }
+        match entry.seal_step() {
+            Some(SealStep::Waits { .. }) => {
+                (self.sealed, self.is_waived) = (entry.seq, false);
+                self.vouched.clear();
+            }
+            // One for an earlier epoch may be from before the loss.
+            Some(SealStep::Vouched { epoch: of, devices })
+                if self.wary_since.is_some_and(|it| *of >= it) =>
+            {
+                self.trust(entry.author, Some(devices))
+            }
+            Some(SealStep::Ended { waive }) => {
+                self.is_waived |= waive.devices.as_ref().is_some_and(Vec::is_empty);
+                (waive.devices.iter().flatten()).for_each(|&did| self.trust(did, None));
+            }
             _ => {}
         }
     }
@@ -70,8 +134,13 @@ impl Roster {
         let (did, seal) = (&pass.author, exclusions.seal());
         let row = self.members.get(did)?;
         let can_judge = seal.is_none() && !self.revokers.contains(did) && !revoked.has_any_of(did);
-        (can_judge && row.standing == Standing::Active).then_some(())?;
-        access::check_member(seal, pass).ok()?;
+        (self.is_whole() && can_judge && row.standing == Standing::Active).then_some(())?;
+        let vouched = self
+            .vouched
+            .get(did)
+            .map_or(Some(&[][..]), Option::as_deref);
+        let is_wary = self.wary_since.is_some() && !self.is_waived && !exclusions.is_public();
+        access::check_member(seal, vouched.filter(|_| is_wary), *did, pass.key).ok()?;
         exclusions
             .admit(exclusions.head().max(row.since), Some(did))
             .ok()

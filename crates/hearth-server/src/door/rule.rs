@@ -83,13 +83,9 @@ impl Version {
 
 /// Whether a group's shard may have lost entries, and no seal has seen that through yet. A retraction or
 /// a ban may then be on its way back, so the bodies that owners give are kept, and shown to no reader.
-pub(super) fn awaits_losses(
-    lineage: &Lineage,
-    seal: Option<&Seal>,
-    is_whole_since: impl Fn(u32) -> bool,
-) -> bool {
+pub(super) fn awaits_losses(lineage: &Lineage, seal: Option<&Seal>, whole_since: u32) -> bool {
     let open = seal.filter(|it| it.withholds_all());
-    !is_whole_since(lineage.epoch_at(open.map_or(Seq::MAX, |it| it.after)))
+    lineage.epoch_at(open.map_or(Seq::MAX, |it| it.after)) < whole_since
 }
 
 impl Door<'_> {

@@ -61,7 +61,7 @@ impl Feed {
             let confirmed = tokio::select! {
                 biased;
                 () = hurried.clone() => self.probe_since(came).await,
-                head = self.polls.confirm(self, &reads.runtime) => head,
+                head = self.polls.confirm(self, reads) => head,
             };
             if let Some(head) = confirmed {
                 timeout(REACH_WAIT, self.reach(head.seq)).await.ok()?;

@@ -17,8 +17,9 @@ use tokio::sync::oneshot;
 
 use super::Follower;
 use super::follower::Taken;
+use super::outlook::Outlook;
 use super::walkers::{Stop, Walk, Walkers};
-use crate::api::{Outgoing, Outlet};
+use crate::api::{Courier, Outlet, Parcel};
 
 /// A walk of this many takes about a fifth of a millisecond, for which others may wait.
 const PARTY_READERS: usize = 32;
@@ -106,12 +107,17 @@ impl Drop for Berth {
 
 impl Walk for Party {
     fn walk(&self) -> bool {
-        let (mut riders, mut messages) = (self.riders.lock(), Vec::new());
-        let (mut has_more, mut writes) = (false, 0);
+        let (mut riders, mut courier) = (self.riders.lock(), Courier::default());
+        let (parcels, visits) = gather(&mut riders);
+        let has_more = visits.iter().any(|it| it.taken == Taken::Part);
+        let writes = visits.iter().filter(|it| it.parcel.is_some()).count();
+        let mut visits = visits.into_iter();
         let must_return = |rider: &mut Rider| {
-            let taken = rider.visit(&mut messages, &mut writes);
-            has_more |= taken == Taken::Part;
-            taken == Taken::ForItsTask
+            visits.next().is_none_or(|Visit { parcel, taken }| {
+                let parcel = parcel.and_then(|place| parcels.get(place));
+                !parcel.is_none_or(|it| courier.send(&rider.outlet, it))
+                    || taken == Taken::ForItsTask
+            })
         };
         for Rider { follower, back, .. } in riders.extract_if(.., must_return) {
             count!("walked.sent_back");
@@ -122,22 +128,37 @@ impl Walk for Party {
     }
 }
 
-impl Rider {
-    fn visit(&mut self, messages: &mut Vec<Outgoing>, writes: &mut usize) -> Taken {
-        let Some(mut outlet) = self.outlet.try_hold() else {
-            return Taken::Part;
-        };
-        if outlet.is_full() {
-            return Taken::ForItsTask;
+/// What one rider is to get.
+struct Visit {
+    /// The place of its parcel, if it has news.
+    parcel: Option<usize>,
+    taken: Taken,
+}
+
+/// Takes each rider's news. Neighbours who get the same messages share a parcel.
+fn gather(riders: &mut [Rider]) -> (Vec<Parcel>, Vec<Visit>) {
+    let (mut parcels, mut visits) = (Vec::<Parcel>::new(), Vec::with_capacity(riders.len()));
+    let Some(Rider { follower, .. }) = riders.first() else {
+        return (parcels, visits);
+    };
+    let (feed, standing) = (follower.feed().clone(), follower.standing());
+    let mut outlook = Outlook::of(&feed);
+    for rider in riders {
+        let last = parcels.last().map_or(&[][..], Parcel::messages);
+        let (mut same, mut others) = (0, Vec::new());
+        let taken = rider.follower.take_news(standing, &mut outlook, |message| {
+            match others.is_empty() && last.get(same).is_some_and(|it| message.is(it)) {
+                true => same += 1,
+                false => others.push(message.to_bytes()),
+            }
+        });
+        let has_news = same + others.len() > 0;
+        if has_news && (same < last.len() || !others.is_empty()) {
+            let messages = last.iter().take(same).cloned().chain(others).collect();
+            parcels.push(Parcel::new(messages));
         }
-        let taken = self.follower.take_news(messages);
-        if !messages.is_empty() {
-            *writes += 1;
-            outlet.send(messages.drain(..));
-        }
-        match outlet.is_full() {
-            true => Taken::ForItsTask,
-            false => taken,
-        }
+        let parcel = has_news.then(|| parcels.len() - 1);
+        visits.push(Visit { parcel, taken });
     }
+    (parcels, visits)
 }

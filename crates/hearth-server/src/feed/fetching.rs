@@ -5,7 +5,7 @@
 //! nobody gets a text whose retraction was acknowledged before they asked, or that they may no longer read.
 //!
 //! That takes several confirmations in a row, which is seconds after a fault. So a reader who is looking at the group
-//! asks by themselves, unless they are one of a crowd.
+//! asks by themselves, unless a crowd is looking too.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,8 +50,11 @@ impl Feed {
         refs: &[BodyRef],
         is_watched: bool,
     ) -> Option<Result<Cleared<Reply>, Problem>> {
-        let few = if is_watched { FEW_READERS } else { 1 };
-        let is_shared = self.readers.load(Relaxed) > few && refs.len() <= limits::CALL_ITEMS;
+        let is_one_of_many = match is_watched {
+            true => self.awake() > FEW_READERS,
+            false => self.readers.load(Relaxed) > 1,
+        };
+        let is_shared = is_one_of_many && refs.len() <= limits::CALL_ITEMS;
         (is_shared && clearance.was_given()).then_some(())?;
         let need = Need {
             since: Instant::now(),

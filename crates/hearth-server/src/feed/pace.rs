@@ -5,8 +5,10 @@
 //! in each send as have come since its last. The first entry after a quiet spell never waits.
 //!
 //! The audience also sets how fast a group takes backlog. Sockets hide a crowd that falls behind
-//! until it is far too late, so readers say in their probes how far they are. While many are later
-//! than usual, for want of processor or bandwidth anywhere on the way, backlog gives way to them.
+//! until it is far too late, so readers say in their probes how far they are. Backlog gives way to the two
+//! things that it can cause. A server or network that is full makes most readers a little late. A reader's own
+//! line or processor that is full makes that one later and later. A few who are a little late have only met
+//! jitter, which less backlog would not cure, and so have all if it soon passes. See `journal/shortcut.md`.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -32,14 +34,15 @@ pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(50);
 const REPORT_COUNTS: Duration = Duration::from_millis(120);
 /// A report or review that is this old no longer holds.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
-/// A reader is late if it is this much further behind than it has been, and a little more for each
-/// of the readers whose turns may come before its own.
-const LATE: Duration = Duration::from_millis(15);
-const TURN: Duration = Duration::from_micros(5);
-/// A late reader counts in proportion to how late it is, and in full from this much on. So jitter, which
-/// less backlog would not cure, counts for little, and a queue that grows soon counts in full.
+/// Most readers are late if the median one is this much further behind than it has been, and a little more for
+/// each of the readers whose turns may come before its own.
+const LATE: Duration = Duration::from_millis(10);
+const TURN: Duration = Duration::from_micros(4);
+/// Backlog gives way as fast as it can once the median reader is later than that by this much.
+const MOST_LATE: Duration = Duration::from_millis(20);
+/// One reader begins to count by itself when it is this late, and counts in full at twice as much.
 const VERY_LATE: Duration = Duration::from_millis(75);
-/// A reader who is late this often in a row may only have a slow line, and counts for this much at most.
+/// A reader who is very late this often in a row may only have a slow line, and counts for this much at most.
 const SLOW_AFTER: u8 = 3;
 const SLOW_SAY: f32 = 0.2;
 /// No more than this of a reader's lag is put down to its distance.
@@ -47,22 +50,25 @@ const FARTHEST: Duration = Duration::from_millis(400);
 /// A reader is heard at most this often, so that one cannot outvote a crowd.
 const SAY_PERIOD: Duration = Duration::from_secs(1);
 /// The fewest probes that a review rests on.
-const PROBES: u32 = 16;
+const PROBES: usize = 16;
+/// Lateness counts only as far as it has stood for so many reviews. A crowd that probes all at once, for a body that
+/// it lacks, seems late for one or two.
+const STANDING: usize = 3;
 /// Backlog keeps this much room, in percent.
 const LEAST_ROOM: u8 = 10;
 /// The room that a crowd regains in each second, in percent.
 const REGAINED: f32 = 30.0;
-/// Each review takes away the share of the room by which the late readers pass the first of these,
+/// Each review takes away the share of the room by which the very late readers pass the first of these,
 /// but no more than the second.
 const LATE_SHARE: (f32, f32) = (0.01, 0.15);
 /// A server's readers have their full say if the largest crowd is at most this many times as many.
 const FULL_SAY: u64 = 4;
 
-/// The least time between frames for this many readers on one process. It is most of their round.
+/// The least time between frames for this many readers on one process. It is about half of their round.
 pub(super) fn frame_for(readers: usize) -> Duration {
     match readers {
         ..=FEW_READERS => Duration::ZERO,
-        _ => Duration::from_micros((62.0 * (readers as f64).powf(2.0 / 3.0)) as u64)
+        _ => Duration::from_micros((40.0 * (readers as f64).powf(2.0 / 3.0)) as u64)
             .clamp(SHORTEST_FRAME, LONGEST_FRAME),
     }
 }
@@ -118,7 +124,7 @@ pub(crate) struct Progress {
     /// The least that its lag is known to have been, which is about its round trip.
     pub(super) usual: Duration,
     heard: Option<Instant>,
-    /// How often in a row it has been late.
+    /// How often in a row it has been very late.
     late: u8,
 }
 
@@ -130,32 +136,41 @@ impl Default for Progress {
 }
 
 impl Progress {
-    /// The lag of this one of so many `readers` is in this range. Gives how much it counts as late,
-    /// from 0 to 1, unless it has just had its say.
+    /// The lag of this one of so many `readers` is in this range. Gives how late it is, unless it has just had its say.
     pub(super) fn note(
         &mut self,
         lag: RangeInclusive<Duration>,
         readers: usize,
         now: Instant,
-    ) -> Option<f32> {
+    ) -> Option<Lateness> {
         if self.heard.is_some_and(|heard| now < heard + SAY_PERIOD) {
             return None;
         }
         (self.usual, self.heard) = (self.usual.min(*lag.end()), Some(now));
         crate::metrics::READER_LAG.observe(lag.start().as_secs_f64());
         let allowed = self.usual + LATE + TURN * readers as u32;
-        let excess = lag.start().saturating_sub(allowed).min(VERY_LATE);
-        self.late = match excess.is_zero() {
-            true => 0,
-            false => self.late.saturating_add(1),
+        let by = lag.start().saturating_sub(allowed);
+        let degree = (by.div_duration_f32(VERY_LATE) - 1.0).clamp(0.0, 1.0);
+        self.late = match degree > 0.0 {
+            true => self.late.saturating_add(1),
+            false => 0,
         };
         let say = if self.late < SLOW_AFTER {
             1.0
         } else {
             SLOW_SAY
         };
-        Some(say * excess.div_duration_f32(VERY_LATE))
+        let alone = say * degree;
+        Some(Lateness { by, alone })
     }
+}
+
+/// How late one reader is.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Lateness {
+    by: Duration,
+    /// How much it counts as very late, from 0 to 1.
+    alone: f32,
 }
 
 /// The readers that a feed counts as having for the relays and nodes that take it, beside those.
@@ -171,25 +186,33 @@ pub(super) fn fan_out(servers: usize) -> usize {
 /// How much of the usual backlog a crowd can take.
 #[derive(Default)]
 pub(super) struct Room {
-    /// The probes since the last review, and those of them that were late.
-    probes: u32,
-    late: f32,
+    /// The probes since the last review.
+    probes: Vec<Lateness>,
+    /// The share that each of the last reviews would have taken away by itself.
+    losses: [f32; STANDING],
     /// The last review's result, in percent, and its time.
     reviewed: Option<(f32, Instant)>,
 }
 
 impl Room {
-    /// Takes a probe that [counts](Progress::note) this much as late.
-    pub(super) fn note(&mut self, late: f32, now: Instant) {
-        (self.probes, self.late) = (self.probes + 1, self.late + late);
+    /// Takes a probe.
+    pub(super) fn note(&mut self, late: Lateness, now: Instant) {
+        self.probes.push(late);
         // A relay with few readers reviews seldom, and the worst of equal relays counts.
         let since = self.reviewed.map_or(REVIEW_PERIOD, |(_, at)| now - at);
-        if since >= REVIEW_PERIOD && self.probes >= PROBES {
-            let lost = (self.late / self.probes as f32 - LATE_SHARE.0).clamp(0.0, LATE_SHARE.1);
+        let count = self.probes.len();
+        if since >= REVIEW_PERIOD && count >= PROBES {
+            let (_, median, _) = (self.probes).select_nth_unstable_by_key(count / 2, |it| it.by);
+            let to_most = LATE_SHARE.1 * median.by.div_duration_f32(MOST_LATE);
+            let very_late: f32 = self.probes.drain(..).map(|it| it.alone).sum();
+            let to_some = very_late / count as f32 - LATE_SHARE.0;
+            let [_, second, third] = self.losses;
+            self.losses = [second, third, to_most.max(to_some)];
+            let lost = self.losses.into_iter().fold(LATE_SHARE.1, f32::min);
             let regained = REGAINED * since.as_secs_f32() * (1.0 - lost / LATE_SHARE.1);
             let percent = recent(self.reviewed, now).unwrap_or(100.0) * (1.0 - lost) + regained;
             let percent = percent.clamp(LEAST_ROOM.into(), 100.0);
-            (self.probes, self.late, self.reviewed) = (0, 0.0, Some((percent, now)));
+            self.reviewed = Some((percent, now));
         }
     }
 
@@ -252,7 +275,7 @@ mod tests {
     #[test]
     fn a_few_readers_wait_for_nothing_and_a_crowd_for_a_few_milliseconds() {
         let frames_ms = [8, 9, 2500, 15_000].map(|readers| frame_for(readers).as_millis());
-        assert_eq!(frames_ms, [0, 2, 11, 37]);
+        assert_eq!(frames_ms, [0, 2, 7, 24]);
         assert_eq!(frame_for(weight_of(1_000_000, LEAST_ROOM)), 200 * MS);
         assert_eq!(
             [1, 1_000_000].map(body_wait_for),
@@ -271,15 +294,23 @@ mod tests {
     #[test]
     fn a_crowd_that_stays_late_gets_longer_frames() {
         let frame_ms = |room| frame_for(weight_of(2500, room)).as_millis();
-        assert_eq!([100, 35, 23, LEAST_ROOM].map(frame_ms), [11, 11, 17, 22]);
+        assert_eq!([100, 35, 23, LEAST_ROOM].map(frame_ms), [7, 7, 11, 14]);
     }
 
-    /// The room after a second in which `late` probes in a hundred count this much.
-    fn after_a_second(room: &mut Room, now: &mut Instant, late: u32, weight: f32) -> u8 {
+    /// The room after a second in which `count` probes in a hundred are this late, and count this much alone.
+    fn after_a_second(
+        room: &mut Room,
+        now: &mut Instant,
+        count: u32,
+        by_ms: u32,
+        alone: f32,
+    ) -> u8 {
+        let (by, on_time) = (by_ms * MS, Lateness::default());
         for _ in 0..20 {
-            (0..99).for_each(|it| room.note(f32::from(it < late) * weight, *now));
+            (0..count).for_each(|_| room.note(Lateness { by, alone }, *now));
+            (count..99).for_each(|_| room.note(on_time, *now));
             *now += REVIEW_PERIOD;
-            room.note(0.0, *now);
+            room.note(on_time, *now);
         }
         room.percent(*now)
     }
@@ -287,11 +318,32 @@ mod tests {
     #[test]
     fn backlog_gives_way_as_readers_become_late_and_hardly_to_a_few_slow_lines() {
         let (mut room, mut now) = (Room::default(), Instant::now());
-        let mut after = |late, weight| after_a_second(&mut room, &mut now, late, weight);
+        let mut after = |late, weight| after_a_second(&mut room, &mut now, late, 150, weight);
         assert!(after(0, 0.0) == 100 && after(2, 1.0) == 100 && after(10, SLOW_SAY) == 100);
         assert!((40..70).contains(&after(5, 1.0)));
         assert_eq!([after(99, 1.0), after(99, SLOW_SAY)], [LEAST_ROOM; 2]);
         assert_eq!([0; 4].map(|late| after(late, 0.0))[3], 100);
+    }
+
+    #[test]
+    fn backlog_gives_way_when_most_are_a_little_late_and_not_to_the_jitter_of_some() {
+        let (mut room, mut now) = (Room::default(), Instant::now());
+        let mut after = |late, by_ms| after_a_second(&mut room, &mut now, late, by_ms, 0.0);
+        assert_eq!(after(40, 70), 100);
+        assert!((40..70).contains(&after(60, 5)));
+        assert_eq!(after(60, 20), LEAST_ROOM);
+    }
+
+    #[test]
+    fn lateness_that_passes_in_a_moment_costs_no_room() {
+        let (mut room, mut now) = (Room::default(), Instant::now());
+        for by_ms in [0, 200, 200].repeat(20) {
+            let (by, alone) = (by_ms * MS, by_ms as f32 / 200.0);
+            (0..100).for_each(|_| room.note(Lateness { by, alone }, now));
+            now += REVIEW_PERIOD;
+            room.note(Lateness { by, alone }, now);
+            assert_eq!(room.percent(now), 100);
+        }
     }
 
     #[test]
@@ -302,8 +354,8 @@ mod tests {
             ..Room::default()
         };
         for _ in 0..2 * PROBES {
-            now += 2 * SAY_PERIOD / PROBES;
-            room.note(0.0, now);
+            now += 2 * SAY_PERIOD / PROBES as u32;
+            room.note(Lateness::default(), now);
         }
         assert_eq!(room.percent(now), 100);
     }
@@ -312,16 +364,20 @@ mod tests {
     fn a_distant_reader_is_not_late_and_a_talkative_one_is_heard_no_more() {
         let (mut reader, start) = (Progress::default(), Instant::now());
         let mut says = |least: u32, most: u32, at: u32| {
-            reader.note(least * MS..=most * MS, 100, start + at * SAY_PERIOD)
+            let late = reader.note(least * MS..=most * MS, 100, start + at * SAY_PERIOD);
+            late.map(|it| (it.by.as_millis(), it.alone))
         };
         // A quiet moment says nothing of the round trip.
-        assert_eq!([says(0, 5000, 0), says(300, 304, 1)], [Some(0.0); 2]);
-        assert_eq!([says(900, 904, 1), says(310, 314, 2)], [None, Some(0.0)]);
-        let late = [3, 4, 5].map(|at| says(440, 444, at));
-        assert_eq!(late, [1.0, 1.0, SLOW_SAY].map(Some));
-        // One that is only just late counts for little.
-        assert_eq!(says(300, 304, 6), Some(0.0));
-        assert!(says(327, 331, 7).is_some_and(|it| (0.09..0.11).contains(&it)));
+        let on_time = Some((0, 0.0));
+        assert_eq!([says(0, 5000, 0), says(300, 304, 1)], [on_time; 2]);
+        assert_eq!([says(900, 904, 1), says(310, 314, 2)], [None, on_time]);
+        let late = [3, 4, 5].map(|at| says(500, 504, at));
+        assert_eq!(late, [1.0, 1.0, SLOW_SAY].map(|it| Some((185, it))));
+        // One that is only just late counts only among many.
+        assert_eq!(
+            [says(300, 304, 6), says(327, 331, 7)],
+            [on_time, Some((12, 0.0))]
+        );
     }
 
     #[test]

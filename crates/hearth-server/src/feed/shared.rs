@@ -1,8 +1,11 @@
 //! One frame, encoded once for each kind of reader.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use bytes::Bytes;
 use hearth_core::log::compact::{Cast, Packed, ROWS, Told};
 use hearth_core::log::frame::follows;
 use hearth_core::wire::{Problem, ServerMessage};
@@ -66,7 +69,7 @@ impl Filter {
     }
 
     /// The message that carries this part of `frame`.
-    fn encode(&self, frame: &Cleared<Frame>, cast: Option<&Cast>) -> Encoded {
+    fn encode(&self, frame: &Cleared<Frame>, cast: Option<&Cast>) -> Arc<Encoded> {
         let sections = frame
             .sections
             .iter()
@@ -88,31 +91,63 @@ impl Filter {
                 self.rows,
             )
         };
-        match self.compact.then(pack).flatten() {
-            Some(packed) => Encoded::Compact(packed),
-            None => Encoded::Plain(ServerMessage::Frame(frame).encode().into()),
-        }
+        let form = match self.compact.then(pack).flatten() {
+            Some(packed) => Form::Compact(packed),
+            None => Form::Plain(ServerMessage::Frame(frame).encode().into()),
+        };
+        let readers = AtomicUsize::new(0);
+        Arc::new(Encoded { form, readers })
     }
 }
 
 /// A frame as it goes to the readers with one filter.
-enum Encoded {
-    Plain(Outgoing),
+pub(super) struct Encoded {
+    form: Form,
+    /// How many readers have had it, until they are a crowd.
+    readers: AtomicUsize,
+}
+
+enum Form {
+    Plain(Bytes),
     Compact(Packed),
+}
+
+/// A message that is so many bytes at the start of some shared memory.
+#[derive(Clone, Copy)]
+pub(super) struct Piece<'a>(pub(super) &'a Bytes, pub(super) usize);
+
+impl Piece<'_> {
+    pub(super) fn to_bytes(self) -> Bytes {
+        self.0.slice(..self.1)
+    }
+
+    /// Whether `message` is this very memory.
+    pub(super) fn is(self, message: &Bytes) -> bool {
+        message.as_ptr() == self.0.as_ptr() && message.len() == self.1
+    }
 }
 
 impl Encoded {
     fn size_bytes(&self) -> usize {
-        match self {
-            Self::Plain(message) => message.bytes.len(),
-            Self::Compact(packed) => packed.size_bytes(),
+        match &self.form {
+            Form::Plain(message) => message.len(),
+            Form::Compact(packed) => packed.size_bytes(),
         }
     }
 
-    fn message(&self, told: &mut Told) -> Outgoing {
-        match self {
-            Self::Plain(message) => message.clone(),
-            Self::Compact(packed) => packed.message(told).into(),
+    fn has_crowd(&self) -> bool {
+        self.readers.load(Relaxed) > FEW_READERS
+    }
+
+    /// The message for a reader. `told` is the reader's own, and is brought up to date, so the message must be sent.
+    pub(super) fn piece(&self, told: &mut Told) -> Piece<'_> {
+        // A write would take the line out of the other walkers' caches.
+        if !self.has_crowd() {
+            self.readers.fetch_add(1, Relaxed);
+        }
+        match &self.form {
+            Form::Plain(message) => Piece(message, message.len()),
+            Form::Compact(packed) => Piece(packed.bytes(), packed.length_for(told)),
         }
     }
 }
@@ -140,28 +175,19 @@ struct Forms {
     frame: Cleared<Frame>,
     /// Its authors' slots in the feed's table, if it is in the buffer.
     cast: Option<Cast>,
-    messages: Vec<Kept>,
+    messages: Vec<(Filter, Arc<Encoded>)>,
     kept_bytes: usize,
     is_retired: bool,
 }
 
-struct Kept {
-    filter: Filter,
-    encoded: Encoded,
-    /// How many readers have had it.
-    readers: usize,
-}
-
 impl Forms {
-    fn keep(&mut self, filter: Filter, encoded: Encoded, frame_bytes: usize) {
+    fn encode(&mut self, filter: &Filter, frame_bytes: usize) -> Arc<Encoded> {
+        let encoded = filter.encode(&self.frame, self.cast.as_ref());
         if !self.is_retired && self.kept_bytes < KEPT_COPIES * frame_bytes {
             self.kept_bytes += encoded.size_bytes();
-            self.messages.push(Kept {
-                filter,
-                encoded,
-                readers: 0,
-            });
+            self.messages.push((filter.clone(), encoded.clone()));
         }
+        encoded
     }
 }
 
@@ -190,29 +216,22 @@ impl SharedFrame {
         told: &mut Told,
     ) -> Result<Outgoing, Problem> {
         reader.check(self.last)?;
+        Ok(self.form(filter).piece(told).to_bytes().into())
+    }
+
+    /// Its encoding for readers with this filter, which is made if they are the first to ask.
+    pub(super) fn form(&self, filter: &Filter) -> Arc<Encoded> {
         let forms = &mut *self.forms.lock();
-        if let Some(kept) = forms.messages.iter_mut().find(|it| it.filter == *filter) {
-            kept.readers += 1;
-            return Ok(kept.encoded.message(told));
-        }
-        let encoded = filter.encode(&forms.frame, forms.cast.as_ref());
-        let message = encoded.message(told);
-        forms.keep(filter.clone(), encoded, self.size_bytes);
-        Ok(message)
+        let kept = forms.messages.iter().find(|it| it.0 == *filter);
+        let kept = kept.map(|it| it.1.clone());
+        kept.unwrap_or_else(|| forms.encode(filter, self.size_bytes))
     }
 
     /// The filters with which a crowd has had it.
     pub(super) fn crowds_filters(&self) -> Vec<Filter> {
         let forms = self.forms.lock();
-        let common = forms.messages.iter().filter(|it| it.readers > FEW_READERS);
-        common.map(|it| it.filter.clone()).collect()
-    }
-
-    /// Encodes it before any reader with this filter asks.
-    pub(super) fn prepare(&self, filter: Filter) {
-        let forms = &mut *self.forms.lock();
-        let encoded = filter.encode(&forms.frame, forms.cast.as_ref());
-        forms.keep(filter, encoded, self.size_bytes);
+        let common = forms.messages.iter().filter(|it| it.1.has_crowd());
+        common.map(|it| it.0.clone()).collect()
     }
 
     /// Takes out the body of entry `seq`, and forgets every message that held it.
@@ -234,11 +253,7 @@ impl SharedFrame {
     fn change(&self, take_out: impl FnOnce(&mut Cleared<Frame>)) {
         let forms = &mut *self.forms.lock();
         take_out(&mut forms.frame);
-        forms.messages.retain(|kept| !kept.filter.bodies);
-        forms.kept_bytes = forms
-            .messages
-            .iter()
-            .map(|it| it.encoded.size_bytes())
-            .sum();
+        forms.messages.retain(|kept| !kept.0.bodies);
+        forms.kept_bytes = forms.messages.iter().map(|it| it.1.size_bytes()).sum();
     }
 }

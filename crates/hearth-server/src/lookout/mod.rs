@@ -32,6 +32,7 @@ pub(crate) use self::compare::has_root;
 pub(crate) use self::doubts::Doubts;
 use crate::api::{Outgoing, Part};
 use crate::node::{Node, Request};
+use crate::workers::{Class, Workers};
 
 /// The most that a node keeps of proofs that are yet to be judged, and a connection of those.
 const ROOM_BYTES: (usize, usize) = (64 << 20, 8 << 20);
@@ -96,18 +97,20 @@ pub(crate) struct Lookout {
     node: Arc<Node>,
     room: Arc<Semaphore>,
     readers: Semaphore,
-    /// Proofs for which no write waits go one at a time. A lost node's guests bring tens of thousands at once.
+    /// Proofs for which no write waits go one at a time, as reads. A lost node's guests bring tens of thousands at once.
     unhurried: Semaphore,
+    workers: Arc<Workers>,
     runtime: tokio::runtime::Handle,
 }
 
 impl Lookout {
-    pub(crate) fn start(node: &Arc<Node>) -> Arc<Self> {
+    pub(crate) fn start(node: &Arc<Node>, workers: Arc<Workers>) -> Arc<Self> {
         let lookout = Arc::new(Self {
             node: node.clone(),
             room: Arc::new(Semaphore::new(ROOM_BYTES.0)),
             readers: Semaphore::new(READERS),
             unhurried: Semaphore::new(1),
+            workers,
             runtime: tokio::runtime::Handle::current(),
         });
         let this = lookout.clone();
@@ -141,12 +144,21 @@ impl Lookout {
     }
 
     /// Whether this node's replica agrees with `proof`, if it can tell.
-    async fn bears_out(&self, shard: ShardId, proof: &Arc<Proof>) -> Option<bool> {
+    async fn bears_out(
+        &self,
+        shard: ShardId,
+        proof: &Arc<Proof>,
+        is_awaited: bool,
+    ) -> Option<bool> {
         let (node, (group, epoch, _)) = (&self.node, proof.statement.reach());
         let _turn = self.readers.acquire().await.ok()?;
         let (reader, proof) = (node.machine().group(shard, group).ok()?, proof.clone());
         let compare = move || compare::is_borne_out(&reader, &proof.statement);
-        let agrees = spawn_blocking(compare).await.ok()?.ok()?;
+        let agrees = match is_awaited {
+            true => spawn_blocking(compare).await.ok()?,
+            false => (self.workers.run(Class::Call, Duration::MAX, compare).await).ok()?,
+        };
+        let agrees = agrees.ok()?;
         (node.route(shard).answers).then(|| agrees && epoch <= node.epoch())
     }
 
@@ -169,7 +181,7 @@ impl Lookout {
                 false => Some(self.unhurried.acquire().await.ok()?),
             };
             if compare::is_dear(&proof.statement) && !proof.is_genuine(node)
-                || self.bears_out(shard, proof).await?
+                || self.bears_out(shard, proof, is_awaited).await?
             {
                 return Some(());
             }
@@ -183,7 +195,7 @@ impl Lookout {
             // A replica that is discarded just after confirming also seems to lack entries.
             for _ in 0..2 {
                 node.confirm(shard).await.ok()?;
-                if self.bears_out(shard, proof).await? {
+                if self.bears_out(shard, proof, true).await? {
                     return Some(());
                 }
             }

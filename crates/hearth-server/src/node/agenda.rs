@@ -59,7 +59,7 @@ struct Tasks {
 
 impl Agenda {
     pub(super) fn push(&mut self, work: Work) {
-        if matches!(work.task, Task::Show { .. }) {
+        if matches!(work.task, Task::Show { .. } | Task::Commit { .. }) {
             return self.results.push_back(work);
         }
         let is_live_command = is_live_command(&work);
@@ -143,6 +143,13 @@ impl Agenda {
         !self.results.is_empty()
     }
 
+    /// Whether the next task is a live command, or a result that takes no time.
+    #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
+    pub(super) fn is_quick_next(&self) -> bool {
+        let is_quick = |(shard, _): &Place| self.shards[shard].left.front().is_some_and(|it| it.1);
+        self.has_results() || self.is_live_next() && self.live.front().is_some_and(is_quick)
+    }
+
     fn is_live_next(&self) -> bool {
         !self.live.is_empty() && self.live_lead_bytes < LIVE_LEAD_BYTES
     }
@@ -153,14 +160,17 @@ impl Agenda {
 }
 
 pub(super) fn is_live_command(work: &Work) -> bool {
-    matches!(&work.task, Task::Apply { command, .. } if Command::decode(command).is_some_and(|it| it.live))
+    command_of(&work.task).is_some_and(|(_, is_live)| is_live)
+}
+
+/// The index of a task that is a command, and whether that is live.
+pub(super) fn command_of(task: &Task) -> Option<(u64, bool)> {
+    let (index, command) = task.command()?;
+    Some((index, Command::decode(command)?.live))
 }
 
 fn size_bytes(work: &Work) -> usize {
-    match &work.task {
-        Task::Apply { command, .. } => TASK_BYTES + command.len(),
-        _ => TASK_BYTES,
-    }
+    TASK_BYTES + work.task.command().map_or(0, |(_, command)| command.len())
 }
 
 #[cfg(test)]

@@ -9,19 +9,21 @@ use foldhash::HashMap;
 use hearth_core::GroupId;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Task;
-use hearth_replica::machine::{Ahead, Entries, Outcome, Pause};
+use hearth_replica::machine::{Ahead, Applied, Entries, Outcome, Pause};
 
 use super::Node;
 use super::agenda::{Agenda, is_live_command};
 use super::driver::{Waiter, Work};
 use super::herald::Herald;
 use super::pressure::Gauge;
-use super::proposal::{Addition, Fate, Replies};
+use super::proposal::{Addition, Fate, Origin, Replies};
 use super::strangers::Strangers;
 use crate::node::attest;
 
 /// Fewer cold posts than this are not worth waking a thread to read ahead.
 const AHEAD_POSTS: usize = 4;
+/// Results wait at most this long for those of further live commands.
+const RESULTS_WAIT: Duration = Duration::from_millis(1);
 /// How often the background thread sees to the machine's upkeep.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
@@ -41,7 +43,7 @@ impl Applier {
     /// Does the work that consensus hands out, until consensus stops.
     pub(super) fn run(&self, work: Receiver<Vec<Work>>) -> anyhow::Result<()> {
         let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
-        let mut gauge = Gauge::new(&self.node.pressure);
+        let (mut gauge, mut passed_on) = (Gauge::new(&self.node.pressure), Instant::now());
         loop {
             let arrived = match agenda.is_empty() {
                 true => work.recv().map_err(TryRecvError::from),
@@ -50,6 +52,9 @@ impl Applier {
             let now = Instant::now();
             match arrived {
                 Ok(batch) => {
+                    if agenda.is_empty() {
+                        passed_on = now;
+                    }
                     let more = work.try_iter().flatten();
                     batch
                         .into_iter()
@@ -62,7 +67,7 @@ impl Applier {
             let Some((next, was_live)) = agenda.pop() else {
                 continue;
             };
-            if was_live && matches!(next.task, Task::Apply { .. }) {
+            if was_live && next.task.command().is_some() {
                 self.node.credit.note_live();
             }
             let (shard, gives_way, mut passed) = (next.shard, !is_live_command(&next), Ok(()));
@@ -75,6 +80,10 @@ impl Applier {
             passed?;
             gauge.note_task(now);
 
+            if !agenda.is_quick_next() || passed_on.elapsed() >= RESULTS_WAIT {
+                self.herald.pass_on_results();
+                passed_on = Instant::now();
+            }
             if !agenda.has_results() {
                 replies.send(&self.node.peers);
             }
@@ -85,7 +94,7 @@ impl Applier {
     fn let_pass(&self, agenda: &mut Agenda, busy: ShardId) -> anyhow::Result<()> {
         let mut replies = Replies::default();
         while let Some(next) = agenda.pop_past(busy) {
-            if matches!(next.task, Task::Apply { .. }) {
+            if next.task.command().is_some() {
                 self.node.credit.note_live();
             }
             self.perform(next, &mut replies, &mut || {})?;
@@ -93,6 +102,7 @@ impl Applier {
                 replies.send(&self.node.peers);
             }
         }
+        self.herald.pass_on_results();
         Ok(())
     }
 
@@ -103,7 +113,10 @@ impl Applier {
             waiter,
             handed_out,
         } = work;
-        if matches!(task, Task::Apply { .. }) {
+        if matches!(task, Task::Rewind) {
+            hearth_client::count!("shards_rewound");
+        }
+        if task.command().is_some() {
             self.queued.borrow_mut().insert(shard, handed_out.elapsed());
         }
         let helper = |ahead: &Arc<Ahead>| {
@@ -118,18 +131,9 @@ impl Applier {
                     .announce(|observer| observer.applied(shard, &applied));
                 self.strangers
                     .charge(shard, applied.strangers, waiter.is_some());
-                if let Some(Waiter::Proposal(origin, grant)) = waiter {
+                if let Some(Waiter::Proposals(parts, grant)) = waiter {
                     drop(grant);
-                    let groups = applied.groups.iter().filter(|_| origin.attest);
-                    let added =
-                        groups.filter_map(|(id, entries)| self.addition(shard, *id, entries));
-                    let added = added.collect();
-                    let queued = *self.queued.borrow_mut().entry(shard).or_default();
-                    let intake = self.herald.intake(shard, &applied);
-                    replies.push(
-                        origin,
-                        Fate::Applied(applied.answers, queued, added, intake),
-                    );
+                    self.answer(shard, applied, &parts, replies);
                 }
             }
             (Outcome::Unchecked(applied), None) => {
@@ -145,12 +149,38 @@ impl Applier {
                     self.background.try_send(()).ok();
                 }
                 // The replica is being rebuilt, so the answers must come from another.
-                if let Some(Waiter::Proposal(origin, _)) = waiter {
-                    replies.push(origin, Fate::NotLeader);
+                if let Some(Waiter::Proposals(parts, _)) = waiter {
+                    (parts.iter()).for_each(|(origin, _)| replies.push(*origin, Fate::NotLeader));
                 }
             }
         }
         Ok(())
+    }
+
+    /// Gives each proposal of a command its own answers.
+    fn answer(
+        &self,
+        shard: ShardId,
+        mut applied: Applied,
+        parts: &[(Origin, usize)],
+        replies: &mut Replies,
+    ) {
+        let is_attested = parts.iter().any(|(origin, _)| origin.attest);
+        let groups = applied.groups.iter().filter(|_| is_attested);
+        let mut added =
+            Vec::from_iter(groups.filter_map(|(id, entries)| self.addition(shard, *id, entries)));
+        let queued = *self.queued.borrow_mut().entry(shard).or_default();
+        let intakes = Vec::from_iter(parts.iter().map(|_| self.herald.intake(shard, &applied)));
+        let mut answers = applied.answers.drain(..);
+        for ((&(origin, runs), intake), place) in parts.iter().zip(intakes).zip(1..) {
+            let added = match origin.attest {
+                true if place == parts.len() => std::mem::take(&mut added),
+                true => added.clone(),
+                false => Vec::new(),
+            };
+            let answers = answers.by_ref().take(runs).collect();
+            replies.push(origin, Fate::Applied(answers, queued, added, intake));
+        }
     }
 
     /// If the group cannot be read, the senders ask for their proof later.

@@ -6,24 +6,26 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Sender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use hearth_replica::catalog::Change;
-use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Task, Token};
-use hearth_replica::machine::Command;
+use hearth_replica::consensus::{Consensus, Event, Packet, Refusal, Report, Task, Token};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::wal;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::sleep_until;
 
+use super::agenda::command_of;
 use super::alarm::Alarm;
+use super::beat::Beat;
 use super::herald::Herald;
-use super::proposal::{Fate, Origin, Proposals, Replies, Succession};
+use super::pressure::{Crowding, Tick};
+use super::proposal::{Origin, Proposal, Proposals, Replies, Succession};
 use super::strangers::{Grant, Strangers};
 use super::{Lane, Node, Status, clock, peers};
 
-/// The name of a parcel that holds a [`Packet`].
+/// The name of a parcel that holds a [`Packet`]. Its number is 1 if its sender's cores are crowded.
 const PACKET: &str = "raft";
 
 pub(super) enum Input {
@@ -32,21 +34,29 @@ pub(super) enum Input {
     LinkUp(NodeId),
     LinkDown(NodeId),
     Propose(NodeId, Proposals),
-    Read(ShardId, oneshot::Sender<Result<(), Refusal>>),
     ChangeCatalog(Change),
     /// Work that needs consensus itself.
     With(Box<dyn FnOnce(&mut Consensus) + Send>),
     Synced(wal::Done),
-    /// The herald has reports that should not wait.
+    /// There are reports or reads that should not wait.
     Reported,
     Status(oneshot::Sender<Status>),
     HandOver(oneshot::Sender<()>),
     Stop,
 }
 
+/// The reads that consensus has yet to take.
+#[derive(Default)]
+pub(super) struct Reads {
+    pub(super) waiting: Vec<(ShardId, oneshot::Sender<Result<(), Refusal>>)>,
+    /// Whether it will come for them within a tick, and need not be woken.
+    pub(super) will_be_taken: bool,
+}
+
 /// Who waits for a token to come back.
 pub(super) enum Waiter {
-    Proposal(Origin, Grant),
+    /// Those that share a command, each with how many of its runs are theirs.
+    Proposals(Vec<(Origin, usize)>, Grant),
     Read(oneshot::Sender<Result<(), Refusal>>),
 }
 
@@ -55,7 +65,7 @@ pub(super) struct Work {
     pub(super) shard: ShardId,
     pub(super) task: Task,
     pub(super) waiter: Option<Waiter>,
-    pub(super) handed_out: std::time::Instant,
+    pub(super) handed_out: Instant,
 }
 
 pub(super) struct Driver {
@@ -74,16 +84,27 @@ pub(super) struct Driver {
     pub(super) succession: Succession,
     pub(super) next_token: Token,
     pub(super) handing_over: Option<oneshot::Sender<()>>,
+    pub(super) beat: Beat,
+    pub(super) crowding: Crowding,
+    /// Those that wait for this beat's round, with their senders.
+    pub(super) proposals: Vec<(NodeId, Proposal)>,
+    /// Whether the log has a job.
+    pub(super) is_writing: bool,
+    /// When the parcels that wait for a ride must leave without one, and reads must be taken.
+    pub(super) flush_at: Option<Instant>,
 }
 
 /// Has packets and proposals from other nodes passed to the consensus thread.
-pub(super) fn listen(node: &Node) {
-    let inputs = node.inputs.clone();
-    node.peers.on_parcel(PACKET, move |from, _, payload| {
-        let packet = postcard::from_bytes(payload).ok()?;
-        inputs.send(Input::Packet(from, packet)).ok();
-        Some(())
-    });
+pub(super) fn listen(node: &Arc<Node>) {
+    let this = node.clone();
+    node.peers
+        .on_parcel(PACKET, move |from, is_crowded, payload| {
+            this.tell(Input::Packet(from, postcard::from_bytes(payload).ok()?));
+            if is_crowded == 1 {
+                this.pressure.note_crowded();
+            }
+            Some(())
+        });
     let inputs = node.inputs.clone();
     node.peers.on_message(move |from, proposals| {
         inputs.send(Input::Propose(from, proposals)).ok();
@@ -96,51 +117,70 @@ impl Driver {
         mut inputs: mpsc::UnboundedReceiver<Input>,
     ) -> anyhow::Result<()> {
         let started = Instant::now();
-        let mut taken = Vec::new();
-        let (mut alarm, mut last_proposed) = (Alarm::new()?, started);
+        let (mut taken, mut polled) = (Vec::new(), started);
+        let (mut alarm, mut needs_poll) = (Alarm::new()?, true);
+        let mut timer = std::pin::pin!(sleep_until(started.into()));
         loop {
-            self.poll(started.elapsed().as_millis() as u64)?;
-            let pressure = &self.node.pressure;
-            pressure.set_nodes(self.consensus.catalog().nodes().len());
-            let wake_at = started + Duration::from_millis(self.consensus.next_poll_ms());
-            let _ = timeout_at(wake_at, inputs.recv_many(&mut taken, usize::MAX)).await;
-            if taken.iter().any(|it| matches!(it, Input::Propose(..))) {
-                let pause = std::mem::replace(&mut last_proposed, Instant::now()).elapsed();
-                // What the gates send on one tick makes one commit. The links go on meanwhile.
-                if pause < 2 * pressure.tick()
-                    && let Some(wait) = pressure.wait_for_gates()
-                {
-                    alarm.sleep(wait).await?;
-                }
+            let (tick, now) = (self.node.pressure.now(), Instant::now());
+            if needs_poll || self.round_due(tick).is_some_and(|at| at <= now) {
+                self.poll((now - started).as_millis() as u64, tick, now)?;
+                polled = now;
             }
+            (self.node.pressure).set_nodes(self.consensus.catalog().nodes().len());
+            let poll_at = started + Duration::from_millis(self.consensus.next_poll_ms());
+            let wake_at = self.flush_at.map_or(poll_at, |at| at.min(poll_at));
+            if timer.deadline() != wake_at.into() {
+                timer.as_mut().reset(wake_at.into());
+            }
+            // The round may have ceased to wait for the last one, which this poll has ended.
+            let is_due = self.round_due(tick).is_some_and(|at| at <= now);
+            alarm.set(self.stage_due(tick, polled))?;
+            needs_poll = tokio::select! {
+                biased;
+                rung = alarm.rung() => rung.map(|()| true)?,
+                () = &mut timer => true,
+                _ = inputs.recv_many(&mut taken, usize::MAX) => false,
+                () = async {}, if is_due => true,
+            };
             // This gives the links their turn, so that what has reached the sockets is heard before
             // any peer is taken for silent, and shares this poll.
             tokio::task::yield_now().await;
             let arrived = std::iter::from_fn(|| inputs.try_recv().ok());
             taken.extend(arrived);
+            let now = Instant::now();
             for input in taken.drain(..) {
                 if matches!(input, Input::Stop) {
                     return Ok(());
                 }
-                self.take(input);
+                needs_poll |= !matches!(input, Input::Propose(..));
+                self.take(input, now);
             }
         }
     }
 
-    fn take(&mut self, input: Input) {
+    fn take(&mut self, input: Input, now: Instant) {
         match input {
-            Input::Packet(from, packet) => self.consensus.receive(from, packet),
+            Input::Packet(from, packet) => {
+                if packet.has_items() {
+                    self.beat.hear_leader(from, now);
+                }
+                self.consensus.receive(from, packet);
+            }
             Input::Receiving(peer) => self.consensus.receiving(peer),
             Input::LinkUp(peer) => self.consensus.link_up(peer),
             Input::LinkDown(peer) => self.consensus.link_down(peer),
-            Input::Propose(from, proposals) => self.propose(from, proposals),
-            Input::Read(shard, reader) => {
-                let token = self.token_for(Waiter::Read(reader));
-                self.consensus.read(shard, token);
+            Input::Propose(from, Proposals(proposals)) => {
+                for proposal in proposals {
+                    (self.beat).hear_gate((from, proposal.gate), proposal.live, now);
+                    self.proposals.push((from, proposal));
+                }
             }
             Input::ChangeCatalog(change) => self.consensus.change_catalog(change),
             Input::With(work) => work(&mut self.consensus),
-            Input::Synced(done) => self.consensus.job_done(done),
+            Input::Synced(done) => {
+                self.is_writing = false;
+                self.consensus.job_done(done);
+            }
             Input::Status(asker) => {
                 let ready = self.consensus.is_ready()
                     && !self.consensus.is_held_up()
@@ -162,51 +202,6 @@ impl Driver {
         }
     }
 
-    fn propose(&mut self, node: NodeId, proposals: Proposals) {
-        self.read_clocks();
-        let mut replies = Replies::default();
-        for mut proposal in proposals.0 {
-            let shard = proposal.shard;
-            let origin = Origin {
-                node,
-                shard,
-                gate: proposal.gate,
-                id: proposal.id,
-                attest: proposal.attest,
-            };
-            if !self.succession.is_next(origin, proposal.follows) {
-                replies.push(origin, Fate::OutOfTurn);
-                continue;
-            }
-            if !self.node.screen(&mut proposal) {
-                replies.push(origin, Fate::NotLeader);
-                continue;
-            }
-            let size_bytes = proposal.runs.iter().map(|run| run.len()).sum();
-            let grant = self
-                .strangers
-                .grant(shard, size_bytes, proposal.greedy_groups);
-            if let Some(dead_ends) = self.node.machine.dead_ends(shard) {
-                let open = |group| self.node.machine.unagreed_group(shard, group).ok();
-                for run in (proposal.runs.iter_mut()).filter(|run| dead_ends.stop(run, open)) {
-                    *run = dead_ends.remainder(run, open);
-                }
-            }
-            let command = Command::encode_in(
-                proposal.epoch.max(self.consensus.catalog().epoch() as u32),
-                self.consensus.stamp(shard),
-                grant.rejections,
-                proposal.live,
-                proposal.runs.iter().map(|run| &run[..]),
-            );
-            let token = self.token_for(Waiter::Proposal(origin, grant));
-            if self.consensus.propose(shard, command, token) {
-                self.succession.note_taken(origin);
-            }
-        }
-        replies.send(&self.node.peers);
-    }
-
     fn read_clocks(&mut self) {
         (self.consensus).read_clocks(clock::own_ms(), self.node.clock.steady_ms());
     }
@@ -221,21 +216,70 @@ impl Driver {
         self.clock_alarm.check(time_ms);
     }
 
-    fn token_for(&mut self, waiter: Waiter) -> Token {
+    pub(super) fn next_token(&mut self) -> Token {
         self.next_token += 1;
-        self.waiters.insert(self.next_token, waiter);
         self.next_token
     }
 
-    fn poll(&mut self, now_ms: u64) -> anyhow::Result<()> {
-        for (shard, report) in self.herald.take_reports() {
+    fn take_reads(&mut self, will_be_taken: bool) {
+        let none = Reads {
+            waiting: Vec::new(),
+            will_be_taken,
+        };
+        let reads = std::mem::replace(&mut *self.node.reads.lock(), none);
+        for (shard, reader) in reads.waiting {
+            let token = self.next_token();
+            self.waiters.insert(token, Waiter::Read(reader));
+            self.consensus.read(shard, token);
+        }
+    }
+
+    fn round_due(&self, tick: Tick) -> Option<Instant> {
+        self.beat.round_due(tick, !self.waiters.is_empty())
+    }
+
+    /// When the first stage of the beat is due that was not by `now`.
+    fn stage_due(&self, tick: Tick, now: Instant) -> Option<Instant> {
+        let has_write = !self.is_writing && (self.beat.has_items() || self.consensus.has_job());
+        let write = self.beat.write_due(tick, now).filter(|_| has_write);
+        let leaders = self.beat.leaders_due(tick);
+        let all = [self.round_due(tick), leaders, write].into_iter().flatten();
+        all.filter(|at| *at > now).min()
+    }
+
+    fn poll(&mut self, now_ms: u64, tick: Tick, now: Instant) -> anyhow::Result<()> {
+        hearth_client::count!("consensus_polls");
+        self.read_clocks();
+        self.crowding.look(now, &self.node.pressure);
+        let will_return = self.beat.is_on(tick, now);
+        self.take_reads(will_return);
+        if self.round_due(tick).is_some_and(|at| at <= now) {
+            self.beat.note_round(now);
+            if self.make_commands() {
+                self.beat.hear_leader(self.node.id(), now);
+            }
+        }
+        let is_gathering = self.beat.leaders_due(tick).is_some_and(|at| at > now);
+        for (shard, report) in self.herald.take_reports(is_gathering) {
+            if let Report::Reached(mark) = report {
+                self.beat.note_decided(shard, mark.index);
+            }
             self.consensus.report(shard, report);
         }
         for peer in self.node.peers.take_doubts() {
             self.consensus.doubt(peer);
         }
-        self.read_clocks();
-        let output = self.consensus.poll(now_ms);
+        let (beat, mut may_write) = (&mut self.beat, !self.is_writing);
+        let output = self.consensus.poll_with(now_ms, |tasks| {
+            for (shard, task) in tasks {
+                command_of(task).inspect(|command| beat.note_given(*shard, *command, now));
+            }
+            may_write &= beat.write_due(tick, now).is_none_or(|at| at <= now);
+            may_write
+        });
+        if may_write {
+            self.beat.note_write(output.job.is_some(), now);
+        }
         self.keep_time();
         let (queue_ms, strain) = (self.consensus.shortest_queue_ms(), &self.node.credit.strain);
         self.strain.note(now_ms, queue_ms, strain);
@@ -246,12 +290,12 @@ impl Driver {
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
             hearth_client::count!("log_writes");
+            self.is_writing = true;
             self.jobs.send(job).ok();
         }
-        for (peer, packet) in output.packets {
-            let parcel = postcard::to_extend(&packet, peers::label(PACKET, 0))?;
-            let peers = &self.node.peers;
-            peers.send_parcel(peer, Lane::Quick, parcel.into()).ok();
+        self.send(output.packets, tick, now)?;
+        if will_return {
+            self.flush_at.get_or_insert(now + tick.length);
         }
         // Routes go first, so that reads of a shard stop before its state is discarded.
         self.announce(output.events);
@@ -270,10 +314,39 @@ impl Driver {
         Ok(())
     }
 
+    /// While the beat is on, what can wait leaves with the next parcel that cannot.
+    fn send(
+        &mut self,
+        packets: Vec<(NodeId, Packet)>,
+        tick: Tick,
+        now: Instant,
+    ) -> anyhow::Result<()> {
+        let (peers, is_on) = (&self.node.peers, self.beat.is_on(tick, now));
+        let will_ack = is_on && (self.is_writing || self.beat.has_items());
+        let mut has_riders = will_ack;
+        for (peer, packet) in packets {
+            let label = peers::label(PACKET, self.crowding.is_crowded.into(), packet.size_bytes());
+            let (parcel, rides) = (
+                postcard::to_extend(&packet, label)?,
+                is_on && packet.can_wait(),
+            );
+            peers.queue(peer, Lane::Quick, parcel.into(), rides).ok();
+            has_riders |= rides;
+        }
+        if peers.offer_rides(will_ack) && !will_ack || self.flush_at.is_some_and(|at| at <= now) {
+            peers.flush();
+            self.flush_at = None;
+        }
+        if has_riders {
+            self.flush_at.get_or_insert(now + tick.length);
+        }
+        Ok(())
+    }
+
     #[expect(clippy::indexing_slicing, reason = "there is a batch for each thread")]
     fn hand_out(&mut self, tasks: Vec<(ShardId, Task)>) {
         let mut batches: Vec<_> = self.work.iter().map(|_| Vec::new()).collect();
-        let handed_out = Instant::now().into_std();
+        let handed_out = Instant::now();
         for (shard, task) in tasks {
             let token = match task {
                 Task::Show { token, .. } => token,
@@ -300,9 +373,11 @@ impl Driver {
         for event in events {
             match event {
                 Event::Refused(token, refusal) => match self.waiters.remove(&token) {
-                    Some(Waiter::Proposal(origin, _)) => {
-                        self.succession.note_refused(origin);
-                        replies.push(origin, refusal.into());
+                    Some(Waiter::Proposals(parts, _)) => {
+                        for (origin, _) in parts {
+                            self.succession.note_refused(origin);
+                            replies.push(origin, refusal.into());
+                        }
                     }
                     Some(Waiter::Read(reader)) => drop(reader.send(Err(refusal))),
                     None => {}

@@ -13,10 +13,19 @@ use super::Observer;
 use super::driver::Input;
 use super::proposal::Intake;
 
+#[derive(Default)]
+struct Reports {
+    all: Vec<(ShardId, Report)>,
+    /// Whether any is of results, and has not woken consensus.
+    has_results: bool,
+    /// Whether consensus is about to come back by itself.
+    is_hushed: bool,
+}
+
 pub(super) struct Herald {
     inputs: UnboundedSender<Input>,
     /// Consensus takes these at each poll.
-    reports: Mutex<Vec<(ShardId, Report)>>,
+    reports: Mutex<Reports>,
     /// Weak, because observers hold the node, which holds this.
     pub(super) observers: RwLock<Vec<Weak<dyn Observer>>>,
 }
@@ -30,8 +39,20 @@ impl Herald {
         }
     }
 
-    pub(super) fn take_reports(&self) -> Vec<(ShardId, Report)> {
-        std::mem::take(&mut self.reports.lock())
+    /// If the caller `will_return` in a moment, results do not wake it meanwhile.
+    pub(super) fn take_reports(&self, will_return: bool) -> Vec<(ShardId, Report)> {
+        let mut reports = self.reports.lock();
+        (reports.has_results, reports.is_hushed) = (false, will_return);
+        std::mem::take(&mut reports.all)
+    }
+
+    /// Has consensus take the results that the machine has reached. An apply thread calls this once for many.
+    pub(super) fn pass_on_results(&self) {
+        let mut reports = self.reports.lock();
+        if std::mem::take(&mut reports.has_results) && !reports.is_hushed {
+            drop(reports);
+            self.wake_consensus();
+        }
     }
 
     /// Has consensus take the reports now.
@@ -61,8 +82,12 @@ impl Listener for Herald {
     fn report(&self, shard: ShardId, report: Report) {
         // No answer waits for these, so they are seldom worth waking a thread for.
         let can_wait = matches!(report, Report::Applied(_) | Report::Shown(_));
-        self.reports.lock().push((shard, report));
-        if !can_wait {
+        let is_result = matches!(report, Report::Reached(_));
+        let mut reports = self.reports.lock();
+        reports.has_results |= is_result;
+        reports.all.push((shard, report));
+        drop(reports);
+        if !can_wait && !is_result {
             self.wake_consensus();
         }
     }
@@ -81,6 +106,10 @@ impl Listener for Herald {
 
     fn checkpointed(&self, shard: ShardId, checkpointed: &Checkpointed) {
         self.announce(|observer| observer.checkpointed(shard, checkpointed));
+    }
+
+    fn rewinding(&self, shard: ShardId) {
+        self.announce(|observer| observer.rewinding(shard));
     }
 
     fn replaced(&self, shard: ShardId) {

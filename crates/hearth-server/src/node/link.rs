@@ -89,8 +89,9 @@ impl Outlet {
         }
     }
 
-    /// Queues a parcel, or gives `false` if there is no room.
-    pub(super) fn push(&self, parcel: Bytes) -> bool {
+    /// Queues a parcel, or gives `false` if there is no room. One that `rides` waits for the next
+    /// that does not, or for a [flush](Self::flush).
+    pub(super) fn push(&self, parcel: Bytes, rides: bool) -> bool {
         {
             let (parcels, size_bytes) = &mut *self.queue.lock();
             if *size_bytes >= QUEUE_BYTES || parcel.len() > PARCEL_BYTES {
@@ -100,8 +101,16 @@ impl Outlet {
             *size_bytes += parcel.len();
             parcels.push(parcel);
         }
-        self.filled.notify_one();
+        if !rides {
+            self.filled.notify_one();
+        }
         true
+    }
+
+    pub(super) fn flush(&self) {
+        if self.queued_bytes() > 0 {
+            self.filled.notify_one();
+        }
     }
 
     /// How much has been queued and not yet written.
@@ -167,6 +176,7 @@ impl Outlet {
             idle = Duration::ZERO;
             let (parcels, size_bytes) = std::mem::take(&mut *self.queue.lock());
             count!("bytes_sent.to_nodes", size_bytes);
+            count!("sends_to_nodes", usize::from(size_bytes > 0));
             for parcel in parcels {
                 writer.write_u32_le(parcel.len() as u32).await?;
                 writer.write_all(&parcel).await?;

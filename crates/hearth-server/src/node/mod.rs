@@ -19,6 +19,7 @@ mod alarm;
 mod apply;
 pub(crate) mod attest;
 mod audit;
+mod beat;
 pub(crate) mod clock;
 mod directory;
 mod driver;
@@ -35,10 +36,12 @@ mod pressure;
 pub(crate) mod proposal;
 pub(crate) mod restored;
 mod revocations;
+mod round;
 pub(crate) mod signing;
 mod strangers;
 mod threads;
 pub(crate) mod trust;
+mod unlisted;
 pub(crate) mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -112,6 +115,10 @@ pub trait Observer: Send + Sync {
     }
     /// The shard's state was erased or replaced.
     fn replaced(&self, shard: ShardId) {}
+    /// In place of those, before and after the state goes back to its checkpoint, to have the same entries again.
+    fn rewinding(&self, shard: ShardId) {
+        self.replaced(shard);
+    }
 }
 
 /// How the node's replicas stand.
@@ -140,6 +147,7 @@ pub struct Node {
     /// The time by a majority's clocks.
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,
+    reads: parking_lot::Mutex<driver::Reads>,
     pub(crate) orders: Arc<Orders>,
     /// The devices that are revoked in any group.
     pub(crate) revocations: Arc<revocations::Revocations>,
@@ -201,7 +209,7 @@ impl Node {
         &self.machine
     }
 
-    /// This node's copy of the catalog, with every order that it knows of. It may lag:
+    /// This node's copy of the catalog, with every order and group that it knows of. It may lag:
     /// [`Node::confirm`] on [`ShardId::CATALOG`] brings it up to date.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.orders.obeyed.borrow().clone()
@@ -261,7 +269,13 @@ impl Node {
     /// committed before this call.
     pub fn confirm(&self, shard: ShardId) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let (sender, confirmed) = oneshot::channel();
-        self.tell(Input::Read(shard, sender));
+        let mut reads = self.reads.lock();
+        if !self.inputs.is_closed() {
+            reads.waiting.push((shard, sender));
+        }
+        if !std::mem::replace(&mut reads.will_be_taken, true) {
+            self.tell(Input::Reported);
+        }
         async { confirmed.await.unwrap_or(Err(Refusal::NoMajority)) }
     }
 

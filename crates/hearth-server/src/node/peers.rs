@@ -4,9 +4,10 @@
 //! the node starts. Messages on one [`Lane`] arrive in order, but any may be lost when a link is
 //! down or full. A node can send to itself.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -75,6 +76,23 @@ pub struct Peers {
     nearness: Mutex<HashMap<NodeId, Nearness>>,
     /// The doubts that consensus has yet to hear of.
     doubted: Mutex<BTreeSet<NodeId>>,
+    /// Whether consensus is about to send to its peers, and will then flush every link.
+    has_rides: AtomicBool,
+}
+
+thread_local! {
+    /// Whether this thread has a [`Cork`].
+    static IS_CORKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// While it lasts, what its thread sends on quick links is kept back, to leave in one packet for each node.
+pub(crate) struct Cork<'a>(&'a Peers, std::marker::PhantomData<*const ()>);
+
+impl Drop for Cork<'_> {
+    fn drop(&mut self) {
+        IS_CORKED.set(false);
+        self.0.flush();
+    }
 }
 
 impl Peers {
@@ -89,6 +107,7 @@ impl Peers {
             openings_to: Default::default(),
             nearness: Default::default(),
             doubted: Default::default(),
+            has_rides: false.into(),
             next_request: rand::random::<u64>().into(),
         }
     }
@@ -190,6 +209,31 @@ impl Peers {
         self.send_parcel(to, M::LANE, encode(M::NAME, 0, message))
     }
 
+    /// The same, but if consensus is about to send to that node, the message leaves with that.
+    pub(crate) fn send_soon<M: Message>(&self, to: NodeId, message: &M) -> Result<(), Unreachable> {
+        self.queue(to, M::LANE, encode(M::NAME, 0, message), true)?;
+        // This is read second, so that no flush can come between unseen.
+        if !self.has_rides.load(Ordering::SeqCst) {
+            self.flush();
+        }
+        Ok(())
+    }
+
+    /// Says whether consensus is about to send, and gives what it said last. It must flush after a `true`.
+    pub(super) fn offer_rides(&self, has_rides: bool) -> bool {
+        self.has_rides.swap(has_rides, Ordering::SeqCst)
+    }
+
+    /// Sends all that waits for a ride.
+    pub(super) fn flush(&self) {
+        self.outlets.read().values().for_each(|it| it.flush());
+    }
+
+    pub(crate) fn cork(&self) -> Cork<'_> {
+        IS_CORKED.set(true);
+        Cork(self, std::marker::PhantomData)
+    }
+
     /// Queues one encoding of a message for each of `nodes` that can be reached.
     pub fn send_to_all<M: Message>(&self, nodes: impl IntoIterator<Item = NodeId>, message: &M) {
         let parcel = encode(M::NAME, 0, message);
@@ -266,18 +310,24 @@ impl Peers {
         assert!(earlier.is_none(), "two kinds of message are named {name}");
     }
 
-    pub(super) fn send_parcel(
+    fn send_parcel(&self, to: NodeId, lane: Lane, parcel: Bytes) -> Result<(), Unreachable> {
+        self.queue(to, lane, parcel, lane == Lane::Quick && IS_CORKED.get())
+    }
+
+    /// If the parcel `rides`, the caller must see that a [flush](Self::flush) follows.
+    pub(super) fn queue(
         &self,
         to: NodeId,
         lane: Lane,
         parcel: Bytes,
+        rides: bool,
     ) -> Result<(), Unreachable> {
         let sent = if to == self.me {
             self.deliver(to, parcel).is_some()
         } else {
             let outlets = self.outlets.read();
             let outlet = outlets.get(&(to, lane));
-            outlet.is_some_and(|outlet| outlet.push(parcel))
+            outlet.is_some_and(|outlet| outlet.push(parcel, rides))
         };
         sent.then_some(()).ok_or(Unreachable(to))
     }
@@ -332,9 +382,9 @@ impl Peers {
     }
 }
 
-/// The start of a parcel: the request's number and the kind's name. The payload follows.
-pub(super) fn label(name: &str, number: u64) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(512);
+/// The start of a parcel: the request's number and the kind's name. A payload of about `size_bytes` follows.
+pub(super) fn label(name: &str, number: u64, size_bytes: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(64 + size_bytes);
     bytes.extend(number.to_le_bytes());
     bytes.push(name.len() as u8);
     bytes.extend(name.as_bytes());
@@ -342,7 +392,7 @@ pub(super) fn label(name: &str, number: u64) -> Vec<u8> {
 }
 
 fn encode(name: &str, number: u64, payload: &impl Serialize) -> Bytes {
-    let mut bytes = label(name, number);
+    let mut bytes = label(name, number, 448);
     cbor::encode_into(&mut bytes, payload);
     bytes.into()
 }

@@ -1,13 +1,10 @@
 //! The ticks on which runs are sent, and whether the node is short of processor time.
 //!
-//! A commit costs each replica two syncs and a dozen wake-ups, however few edits it holds. So while
-//! runs overlap, they are gathered, in one place: every gate sends on the same ticks of the wall
-//! clock, and the leader makes one commit of what they all sent. No other thread rests, so an edit waits
-//! for one tick at most. Clocks that disagree cost more commits, and no more delay.
-//!
-//! Ticks are longer on few cores, where a commit takes a larger part of the node. In a large cluster
-//! each tick costs sends to many nodes, so there they are longer still while the node is *pressed*.
-//! `journal/ticks.md` has the figures.
+//! While runs overlap, every gate sends on the same ticks of the wall clock, and each tick starts one
+//! [beat](super::beat). A beat costs the same however few edits it holds. So ticks are twice as long
+//! while any node's cores are *crowded*, where an edit would wait longer for a core than for its tick.
+//! In a large cluster a beat costs sends to many nodes, so there they are longer still while the
+//! node is *pressed*. `journal/ticks.md` and `journal/beat.md` have the figures.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -17,11 +14,13 @@ const ONSET: Duration = Duration::from_millis(30);
 /// It then stays pressed for as long again.
 const SPELL: Duration = Duration::from_millis(100);
 /// The shortest tick. All others are multiples of it, so that they fall together.
-const TICK: Duration = Duration::from_millis(2);
-/// A tick is twice as long on fewer cores than this.
-const MANY_CORES: usize = 4;
-/// Gates check and send a tick's runs within this first part of it.
-const GATES_PART: f64 = 0.15;
+const TICK: Duration = Duration::from_millis(4);
+/// A node's cores are crowded once it uses the first share of them, and until it uses less than the second.
+const CROWDED: (f32, f32) = (0.5, 0.3);
+/// That is measured over this time, and a node's word on it lasts twice as long.
+const CROWDING: Duration = Duration::from_millis(250);
+/// Gates have sent their live runs when this part of a tick has gone by.
+pub(super) const GATES_PART: f32 = 0.25;
 /// A cluster counts one beat for every so many nodes, up to a limit.
 const NODES_PER_BEAT: usize = 6;
 const MOST_BEATS: usize = 5;
@@ -31,19 +30,19 @@ pub(crate) struct Pressure {
     start: Instant,
     /// When the present spell ends, counted from `start`.
     until_us: AtomicU64,
+    /// The same for the time in which some node's cores count as crowded.
+    crowded_until_us: AtomicU64,
     /// Each but the first adds two calm ticks to a pressed node's.
     beats: AtomicU32,
-    calm_tick: Duration,
 }
 
 impl Default for Pressure {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, |it| it.get());
         Self {
             start: Instant::now(),
             until_us: 0.into(),
             beats: 1.into(),
-            calm_tick: TICK * (1 + u32::from(cores < MANY_CORES)),
+            crowded_until_us: 0.into(),
         }
     }
 }
@@ -51,28 +50,44 @@ impl Default for Pressure {
 impl Pressure {
     /// The time between two ticks.
     pub(crate) fn tick(&self) -> Duration {
-        match self.is_on() {
-            true => self.calm_tick * (2 * self.beats() - 1),
-            false => self.calm_tick,
+        let now_us = self.start.elapsed().as_micros() as u64;
+        if self.beats() > 1 && now_us < self.until_us.load(Relaxed) {
+            2 * TICK * self.beats()
+        } else if now_us < self.crowded_until_us.load(Relaxed) {
+            2 * TICK
+        } else {
+            TICK
         }
+    }
+
+    /// This node, or another, says that its cores are crowded.
+    pub(super) fn note_crowded(&self) {
+        let until = self.start.elapsed() + 2 * CROWDING;
+        (self.crowded_until_us).store(until.as_micros() as u64, Relaxed);
+    }
+
+    /// How long it is until the gates have sent this tick's runs, unless they have.
+    pub(crate) fn wait_for_gates(&self) -> Option<Duration> {
+        let now = Instant::now();
+        (self.now().part_of(now, GATES_PART)).checked_duration_since(now)
+    }
+
+    /// Where the ticks fall at present.
+    pub(super) fn now(&self) -> Tick {
+        let length = self.tick();
+        let since_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() % length.as_nanos();
+        let next = Instant::now() + length - Duration::from_nanos(since_ns as u64);
+        Tick { length, next }
     }
 
     /// When gates next send what they have gathered.
     pub(crate) fn next_tick(&self) -> Instant {
-        let tick = self.tick();
-        let left = tick - since_the_last(tick);
-        Instant::now() + left
-    }
-
-    /// How much longer a leader should wait for what gates have sent on the last tick.
-    pub(super) fn wait_for_gates(&self) -> Option<Duration> {
-        let tick = self.tick();
-        tick.mul_f64(GATES_PART).checked_sub(since_the_last(tick))
+        self.now().next
     }
 
     /// How late an edit's answer may be, on a node that is short of nothing.
     pub(crate) fn slack(&self) -> Duration {
-        3 * self.calm_tick * self.beats()
+        2 * TICK * self.beats()
     }
 
     /// How many times longer than in a small cluster an edit can be on its way.
@@ -90,9 +105,66 @@ impl Pressure {
     }
 }
 
-fn since_the_last(tick: Duration) -> Duration {
-    let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
-    Duration::from_nanos((now_ns % tick.as_nanos()) as u64)
+/// The ticks, as of one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Tick {
+    pub(super) length: Duration,
+    pub(super) next: Instant,
+}
+
+impl Tick {
+    /// When this `part` has gone by, of the tick in which an earlier `time` fell.
+    pub(super) fn part_of(self, time: Instant, part: f32) -> Instant {
+        let left_ns = self.next.saturating_duration_since(time).as_nanos() % self.length.as_nanos();
+        time + Duration::from_nanos(left_ns as u64) - self.length.mul_f32(1.0 - part)
+    }
+}
+
+/// Measures how much of its cores the process uses.
+pub(super) struct Crowding {
+    cores: f32,
+    /// When it last looked, and the processor time by then.
+    looked: (Instant, Duration),
+    pub(super) is_crowded: bool,
+}
+
+impl Default for Crowding {
+    fn default() -> Self {
+        Self {
+            cores: std::thread::available_parallelism().map_or(1, |it| it.get()) as f32,
+            looked: (Instant::now(), processor_time()),
+            is_crowded: false,
+        }
+    }
+}
+
+impl Crowding {
+    pub(super) fn look(&mut self, now: Instant, pressure: &Pressure) {
+        if now < self.looked.0 + CROWDING {
+            return;
+        }
+        let (then, before) = std::mem::replace(&mut self.looked, (now, processor_time()));
+        let share = self
+            .looked
+            .1
+            .saturating_sub(before)
+            .div_duration_f32(now - then)
+            / self.cores;
+        self.is_crowded = share
+            >= if self.is_crowded {
+                CROWDED.1
+            } else {
+                CROWDED.0
+            };
+        if self.is_crowded {
+            pressure.note_crowded();
+        }
+    }
+}
+
+fn processor_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
 }
 
 /// Measures one apply thread's work.

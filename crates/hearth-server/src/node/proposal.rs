@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::revocations::Screened;
 use super::{Lane, Message, Peers};
 
-/// Runs for one shard, whose signatures hold. It becomes one command.
+/// Runs for one shard, whose signatures hold. They go into one command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     /// The sender's name for it.
@@ -45,8 +45,8 @@ impl Message for Proposals {
     const LANE: Lane = Lane::Quick;
 }
 
-/// The entries that one proposal added to one group.
-#[derive(Debug, Serialize, Deserialize)]
+/// The entries that one command added to one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Addition {
     pub(crate) group: GroupId,
     /// The number of the first.
@@ -129,6 +129,18 @@ pub(super) struct Origin {
     pub(super) gate: u16,
     pub(super) id: u64,
     pub(super) attest: bool,
+}
+
+impl Origin {
+    pub(super) fn of(node: NodeId, proposal: &Proposal) -> Self {
+        Self {
+            node,
+            shard: proposal.shard,
+            gate: proposal.gate,
+            id: proposal.id,
+            attest: proposal.attest,
+        }
+    }
 }
 
 /// The last proposal that this node has taken from each gate for each shard.

@@ -105,6 +105,7 @@ impl Opened {
             trip_ms: 0.into(),
             clock: Default::default(),
             inputs: sender,
+            reads: Default::default(),
             orders: Arc::new(orders),
             revocations: Arc::new(revocations),
             routes: Default::default(),
@@ -117,6 +118,7 @@ impl Opened {
         driver::listen(&node);
         audit::start(&node);
         directory::start(&node, config);
+        super::unlisted::start(&node);
         Ok(Self {
             node,
             consensus,
@@ -201,6 +203,11 @@ impl Opened {
             succession: Default::default(),
             next_token: 0,
             handing_over: None,
+            beat: Default::default(),
+            crowding: Default::default(),
+            proposals: Vec::new(),
+            is_writing: false,
+            flush_at: None,
         };
         let own_runtime = || Builder::new_current_thread().enable_all().build();
         let (quick, bulk) = (own_runtime()?, own_runtime()?);
@@ -218,9 +225,11 @@ impl Opened {
             bulk.block_on(stopped).ok();
             Ok(())
         })?;
-        threads.spawn("consensus", Priority::Relaying, move |_| {
+        threads.spawn("consensus", Priority::Relaying, move |node| {
             let _running = running;
-            quick.block_on(driver.run(inputs))
+            let ended = quick.block_on(driver.run(inputs));
+            node.reads.lock().waiting.clear();
+            ended
         })?;
         mesh.start(self.listener);
         Ok(threads)

@@ -3,6 +3,8 @@
 //! A node cannot tell a reboot from an old image of its machine. If it is one, an absent node may have
 //! the only copy of edits that the two had saved, or of a revocation that they had acknowledged.
 //!
+//! The word names the starts of the nodes that ran when it was given, and is void beside any other.
+//!
 //! A wait has ended only once a node says that it serves. Silence is no success.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +17,7 @@ use axum::extract::State;
 use clap::Args;
 use futures_util::future::join_all;
 use hearth_client::now_ms;
+use hearth_replica::consensus::Starts;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -103,9 +106,18 @@ fn merged<K: Ord>(waits: Vec<(K, BTreeSet<NodeId>)>) -> Vec<(K, BTreeSet<NodeId>
     all.into_iter().collect()
 }
 
-/// Ends these waits, if there are any.
+/// What the operator says.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Word {
+    #[serde(flatten)]
+    waits: Waits,
+    /// The starts that it vouches for.
+    starts: Starts,
+}
+
+/// Ends these waits, if there are any, beside these starts.
 #[derive(Serialize, Deserialize)]
-struct Excuse(Waits);
+struct Excuse(Waits, Starts);
 
 impl Request for Excuse {
     const NAME: &str = "excuse";
@@ -120,69 +132,77 @@ struct Standing {
     served: Vec<ShardId>,
     /// Whether it has a lease from the main side of any split.
     has_lease: bool,
+    /// Its own start, and those that it hears.
+    starts: Starts,
 }
 
 /// Has this node take the word from others.
 pub(crate) fn listen(node: &Arc<Node>) {
     let this = node.clone();
-    (node.peers()).on_request(move |_, Excuse(waits)| excuse(this.clone(), waits));
+    (node.peers()).on_request(move |_, word| excuse(this.clone(), word));
 }
 
-async fn excuse(node: Arc<Node>, Waits { shards, nodes }: Waits) -> Standing {
+async fn excuse(node: Arc<Node>, Excuse(waits, starts): Excuse) -> Standing {
     let (me, mut standing) = (node.id(), Standing::default());
-    if let Some((_, absent)) = nodes.iter().find(|it| it.0 == me) {
+    let shards = BTreeMap::from_iter(waits.shards.iter().cloned());
+    let taken = node.with_consensus(move |consensus| {
+        let holds = consensus.excuse(&shards, &starts);
+        (holds, consensus.to_excuse(), consensus.starts())
+    });
+    let (holds, left, starts) = taken.await.unwrap_or_default();
+    (standing.waits.shards, standing.starts) = (Vec::from_iter(left), starts);
+    if let Some((_, absent)) = waits.nodes.iter().find(|it| holds && it.0 == me) {
         node.excuse_tellers(absent).await;
     }
-    for &(shard, _) in &shards {
+    for &(shard, _) in &waits.shards {
         let leads = node.route(shard).leader == Some(me);
         if leads && node.catch_up(shard, now_ms(), Duration::ZERO).await {
             standing.served.push(shard);
         }
     }
-    let left = node.with_consensus(move |consensus| {
-        consensus.excuse(&shards.into_iter().collect());
-        Vec::from_iter(consensus.awaited())
-    });
-    standing.waits.shards = left.await.unwrap_or_default();
     let tellers = node.awaited_tellers();
     (standing.waits.nodes).extend((!tellers.is_empty()).then_some((me, tellers)));
     standing.has_lease = node.catch_up_with_orders(Duration::ZERO).await;
     standing
 }
 
-/// Gives the word for `waits` to every node, and says what still waits.
-async fn ask_all(node: &Node, waits: &Waits) -> Waits {
-    let request = &Excuse(waits.clone());
+/// Gives the word to every node, and says how those that answer stand.
+async fn ask_all(node: &Node, word: &Word) -> Vec<(NodeId, Standing)> {
+    let request = &Excuse(word.waits.clone(), word.starts.clone());
     let ask = async |peer| {
         let reply = timeout(ANSWER_WAIT, node.peers().ask(peer, request)).await;
         Some((peer, reply.ok()?.ok()?))
     };
     let replies = join_all(node.all_known().into_iter().map(ask)).await;
-    (waits.clone()).left_after(replies.into_iter().flatten().collect())
+    replies.into_iter().flatten().collect()
 }
 
-/// The waits of every node that is reached.
-pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Json<Waits> {
-    Json(ask_all(&node, &Waits::default()).await)
+/// The word that would end the waits of every node that is reached.
+pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Json<Word> {
+    let replies = ask_all(&node, &Word::default()).await;
+    Json(Word {
+        starts: replies.iter().flat_map(|it| it.1.starts.clone()).collect(),
+        waits: Waits::default().left_after(replies),
+    })
 }
 
 /// Gives the word to every node, and answers with the waits that it did not end.
 pub(crate) async fn spread(
     State(Admin { node, .. }): State<Admin>,
-    Json(mut waits): Json<Waits>,
+    Json(mut word): Json<Word>,
 ) -> Json<Waits> {
     tracing::warn!(
-        absent = waits.absent(),
-        waiting = waits.waiting(),
+        absent = word.waits.absent(),
+        waiting = word.waits.waiting(),
         "the operator lets shards go on without nodes that are away"
     );
     let deadline = Instant::now() + RESUME_WAIT;
     loop {
-        let left = ask_all(&node, &waits).await;
+        let left = word.waits.clone().left_after(ask_all(&node, &word).await);
         if left.is_empty() || Instant::now() >= deadline {
             return Json(left);
         }
-        waits = waits.joined_by(left);
+        word.waits = word.waits.joined_by(left);
         sleep(PAUSE).await;
     }
 }
@@ -200,7 +220,8 @@ impl GoOnArgs {
     /// The command `hearth cluster go-on`.
     pub(crate) fn run(self) -> Result<()> {
         let client = self.node.client()?;
-        let waits: Waits = client.get("/go-on")?;
+        let word: Word = client.get("/go-on")?;
+        let waits = &word.waits;
         if waits.is_empty() {
             println!("Nothing was changed, since no node that was reached waits for another.");
             return Ok(());
@@ -216,11 +237,12 @@ impl GoOnArgs {
              To go on, add --accept-loss. If in doubt, use `hearth cluster recover`, after which \
              members bring lost edits back"
         );
-        let left: Waits = client.post("/go-on", &waits)?;
+        let left: Waits = client.post("/go-on", &word)?;
         ensure!(
             left.is_empty(),
             "the wait has not ended for {}. Going on needs a majority of the nodes, running on folders \
-             that have lost nothing. Start these nodes: {}; or else use `hearth cluster recover`",
+             that have lost nothing, and a node that starts meanwhile makes this command void. Repeat it \
+             if one did. Otherwise start these nodes: {}; or else use `hearth cluster recover`",
             left.waiting(),
             left.absent()
         );
@@ -244,6 +266,7 @@ fn a_wait_has_ended_only_if_a_node_says_that_it_serves() {
         waits: Waits::default(),
         served: vec![shard],
         has_lease: true,
+        starts: Starts::new(),
     };
     assert_eq!(left(Vec::new()), (1, 1));
     assert_eq!(left(vec![(node, Standing::default())]), (1, 1));

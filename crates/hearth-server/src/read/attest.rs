@@ -70,6 +70,7 @@ impl Answerer<'_> {
             verdicts,
             attestations: sign(self.id, self.footing()?, &attested, self.prover),
             report: Some(report),
+            vouched: access::vouched(self.group, self.whole_since, pass)?,
             readers,
         })
     }
@@ -185,8 +186,11 @@ impl Answerer<'_> {
     /// to them.
     fn readers_until(&self, end: Seq, after: Seq) -> Result<Option<Readers>, Problem> {
         let now = readers(self.group, after, CLOSINGS).map_err(unreadable)?;
-        if access::check(self.group, self.asker, self.stale).is_ok() {
-            return Ok(Some(now));
+        match access::check(self.group, self.whole_since, self.asker, self.stale) {
+            Ok(()) => return Ok(Some(now)),
+            // Their access may have ended anywhere in what was lost.
+            Err(refusal) if refusal.asker.is_none() => return Ok(None),
+            Err(_) => {}
         }
         // After an unban, say, no chain begins there, and an empty list would pass for a whole one.
         if self

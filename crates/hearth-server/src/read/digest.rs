@@ -69,6 +69,8 @@ pub(crate) struct Digest {
 pub(crate) struct Interest {
     /// Sorted.
     members: Vec<Tag>,
+    /// One bit for each of those, which spares most searches.
+    sieve: u64,
     share: u64,
     lot: u64,
 }
@@ -78,10 +80,20 @@ impl Interest {
         let (mut members, share) = (Vec::from_iter(members.iter().map(tag)), share.max(1));
         members.sort_unstable();
         Self {
+            sieve: members.iter().fold(0, |all, it| all | 1 << (it % 64)),
             members,
             share: share.into(),
             lot: (lot % share).into(),
         }
+    }
+
+    fn has(&self, member: &Tag) -> bool {
+        self.sieve >> (member % 64) & 1 == 1 && self.members.binary_search(member).is_ok()
+    }
+
+    /// The first entry from `seq` on that the reader would witness.
+    fn next_lot(&self, seq: Seq) -> Seq {
+        seq + (self.lot + self.share - seq % self.share) % self.share
     }
 }
 
@@ -135,7 +147,7 @@ impl Digest {
             } => Some(Item::Reshown(post.into())),
             Effect::Profile { .. } | Effect::Owner { .. } => Some(Item::Reshaping),
             Effect::Channel { .. } | Effect::CloseChannel { .. } => Some(Item::Channels),
-            _ => entry.seal_step().map(|_| Item::Reshaping),
+            _ => entry.moves_seal().then_some(Item::Reshaping),
         };
         let closing = entry.closes().map(|_| Item::Closing);
         (self.items).extend(closing.into_iter().chain(item).map(|it| (seq, it)));
@@ -167,13 +179,17 @@ impl Digest {
     pub(crate) fn extend(&self, summary: &mut Summary, interest: &Interest, until: Seq) {
         let after = summary.last;
         summary.last = self.head.min(until).max(after);
-        let is_own = |tag: &Tag| interest.members.binary_search(tag).is_ok();
+        let (is_own, mut lot) = (|tag| interest.has(tag), 0);
         let [from, to] =
             [after, summary.last].map(|end| self.items.partition_point(|it| it.0 <= end));
         for &(seq, ref item) in self.items.range(from..to) {
+            // Every poll passes over thousands of a hot group's items, so few of them may cost a division.
+            if lot < seq {
+                lot = interest.next_lot(seq);
+            }
             match item {
                 Item::Retraction(tag) | Item::Concerns(tag) if is_own(tag) => summary.own.push(seq),
-                Item::Retraction(_) if seq % interest.share == interest.lot => {
+                Item::Retraction(_) if seq == lot => {
                     summary.witness.push(seq);
                 }
                 Item::Reshown(post) => summary.reshown.push(**post),
@@ -252,6 +268,21 @@ mod tests {
         );
         assert_eq!(counts(&digest, 4, 5), (5, vec![(0, 3)]));
         assert_eq!(counts(&digest, 7, 8), (8, vec![]));
+    }
+
+    #[test]
+    fn a_summary_names_its_members_retractions_and_its_lot_of_the_others() {
+        let mut digest = Digest::new(0);
+        assert!((1..=60).all(|seq| digest.note(&entry(seq))));
+        let named = |member| {
+            let (group, epoch, seq) = (GroupId([0; _]), 1, digest.head);
+            let mut summary = Summary::empty(GroupHead { group, epoch, seq }, 4);
+            let interest = Interest::new(&[Did::of(&PublicKey([member; _]))], 5, 9);
+            digest.extend(&mut summary, &interest, seq);
+            (summary.own.len(), summary.witness)
+        };
+        assert_eq!(named(1), (14, vec![]));
+        assert_eq!(named(2), (0, vec![24, 44]));
     }
 
     #[test]

@@ -62,6 +62,14 @@ impl Reads {
         })
     }
 
+    /// Where most clients' connections run.
+    pub(crate) fn clients_threads(&self) -> &Handle {
+        match self.source.is_relay() {
+            true => &self.send_threads,
+            false => &self.runtime,
+        }
+    }
+
     /// The serial of the signing key that a greeting would name.
     pub(crate) fn serial(&self) -> Option<u32> {
         self.passes.warrant().map(|it| it.serial)

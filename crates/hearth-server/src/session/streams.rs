@@ -1,7 +1,8 @@
 //! The messages of all the groups that one connection follows, taken in turn.
 //!
 //! Most messages come from the same group as the last. So that group's stream is kept apart and asked
-//! directly, which costs no allocation and touches none of the set's memory.
+//! directly, which costs no allocation and touches none of the set's memory. A turn lasts for some kilobytes, so the
+//! many small frames that come with the answer to a poll are taken that way too.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -12,10 +13,15 @@ use futures_util::stream::{BoxStream, FuturesUnordered, StreamFuture};
 use futures_util::{FutureExt, StreamExt};
 use hearth_core::GroupId;
 
+/// A stream gives way to the others once it has sent this much.
+const TURN_BYTES: usize = 16 << 10;
+
 /// One endless stream for each group.
 pub(super) struct Streams<T> {
     /// The one that gave the last message.
     current: Option<(GroupId, BoxStream<'static, T>)>,
+    /// What is left of its turn.
+    left_bytes: usize,
     /// The rest. One that was removed is here until it is next polled.
     others: FuturesUnordered<Waiting<T>>,
     handles: HashMap<GroupId, AbortHandle>,
@@ -39,6 +45,7 @@ impl<T> Streams<T> {
     pub(super) fn new() -> Self {
         Self {
             current: None,
+            left_bytes: 0,
             others: FuturesUnordered::new(),
             handles: HashMap::default(),
         }
@@ -63,8 +70,19 @@ impl<T> Streams<T> {
         }
     }
 
-    /// The others go first, and the current one then joins the back of their line.
-    pub(super) fn poll_next(&mut self, cx: &mut Context) -> Poll<T> {
+    /// The next message, whose `size` in bytes counts towards its stream's turn.
+    pub(super) fn poll_next(&mut self, cx: &mut Context, size: fn(&T) -> usize) -> Poll<T> {
+        let has_turn = self.left_bytes > 0;
+        let message = (has_turn.then(|| self.poll_current(cx)).flatten())
+            .or_else(|| self.poll_others(cx))
+            .or_else(|| (!has_turn).then(|| self.poll_current(cx))?);
+        self.left_bytes =
+            (message.as_ref()).map_or(0, |it| self.left_bytes.saturating_sub(size(it)));
+        message.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// If another has a message, its turn begins, and the current one joins the back of their line.
+    fn poll_others(&mut self, cx: &mut Context) -> Option<T> {
         while !self.others.is_empty()
             && let Poll::Ready(Some(next)) = self.others.poll_next_unpin(cx)
         {
@@ -72,12 +90,17 @@ impl<T> Streams<T> {
                 if let Some((group, stream)) = self.current.replace((group, stream)) {
                     self.insert(group, stream);
                 }
-                return Poll::Ready(message);
+                self.left_bytes = TURN_BYTES;
+                return Some(message);
             }
         }
-        match self.current.as_mut().map(|it| it.1.poll_next_unpin(cx)) {
-            Some(Poll::Ready(Some(message))) => Poll::Ready(message),
-            _ => Poll::Pending,
+        None
+    }
+
+    fn poll_current(&mut self, cx: &mut Context) -> Option<T> {
+        match self.current.as_mut()?.1.poll_next_unpin(cx) {
+            Poll::Ready(message) => message,
+            Poll::Pending => None,
         }
     }
 }
@@ -91,6 +114,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn small_messages_of_one_group_go_together() {
+        let mut streams = Streams::new();
+        for number in 1..=2 {
+            streams.insert(GroupId([number; 20]), stream::repeat(number).boxed());
+        }
+        let cx = &mut Context::from_waker(Waker::noop());
+        let taken = [(); 5].map(|()| streams.poll_next(cx, |_| TURN_BYTES / 2));
+        assert_eq!(taken, [1, 1, 2, 2, 1].map(Poll::Ready));
+    }
+
+    #[test]
     fn busy_groups_take_turns_and_a_removed_one_says_no_more() {
         let mut streams = Streams::new();
         for number in 1..=3 {
@@ -98,7 +132,7 @@ mod tests {
         }
         let take = |streams: &mut Streams<u8>, count| {
             let cx = &mut Context::from_waker(Waker::noop());
-            let polls = (0..count).map(|_| match streams.poll_next(cx) {
+            let polls = (0..count).map(|_| match streams.poll_next(cx, |_| TURN_BYTES) {
                 Poll::Ready(number) => number,
                 Poll::Pending => 0,
             });

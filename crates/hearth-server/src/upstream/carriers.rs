@@ -5,6 +5,7 @@
 //! whose upstream is unfit while another is not, is told, and moves to a link that is open already.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hearth_core::GroupId;
@@ -21,15 +22,38 @@ const REDIAL: Duration = Duration::from_millis(400);
 /// can wait, and costs more to send again.
 const LANES: [(Lane, u32); 2] = [(Lane::Live, 1), (Lane::Bulk, 10)];
 
+/// A client shows and offers all anew when it moves, so a lobby must be this much more than twice as full as another.
+const WORTH_A_MOVE: usize = 16;
+
 /// An open link, and whom it leads to.
 #[derive(Clone)]
 pub(crate) struct Carrier {
     pub(crate) upstream: Arc<Upstream>,
     pub(crate) link: Arc<Link>,
     pub(crate) lane: Lane,
+    /// How many clients' backlog waits for its turn at that node.
+    lobby: Arc<AtomicUsize>,
+}
+
+/// Counts one client as waiting at a carrier's node, until it is dropped.
+pub(crate) struct InLobby(Arc<AtomicUsize>);
+
+impl Drop for InLobby {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Carrier {
+    pub(crate) fn enter_lobby(&self) -> InLobby {
+        self.lobby.fetch_add(1, Relaxed);
+        InLobby(self.lobby.clone())
+    }
+
+    fn is_to_sound_node(&self) -> bool {
+        self.link.node.is_some() && !self.upstream.has_lately_failed()
+    }
+
     /// Whether nothing speaks against it, for `group` or in general.
     pub(crate) fn is_fit(&self, group: Option<&GroupId>) -> bool {
         let is_sound = self.link.is_open() && !self.upstream.is_shunned();
@@ -89,6 +113,7 @@ impl Carriers {
                     upstream: upstream.clone(),
                     link,
                     lane,
+                    lobby: Arc::default(),
                 });
                 old.iter().for_each(|it| it.link.send_guests_away());
                 self.opened.notify_waiters();
@@ -146,6 +171,22 @@ impl Carriers {
         }
     }
 
+    /// A link like `own` whose node has far fewer of this relay's clients waiting. Each node lets in only its own share
+    /// of a storm, and one that has come back has no clients.
+    pub(crate) fn much_quicker_than(&self, own: &Carrier) -> Option<Carrier> {
+        let (all, waiting) = (self.all.read(), |it: &Carrier| it.lobby.load(Relaxed));
+        let is_rival = |it: &&Carrier| {
+            it.lane == own.lane
+                && 2 * waiting(it) + WORTH_A_MOVE <= waiting(own)
+                && it.is_to_sound_node()
+                && it.is_fit(None)
+        };
+        all.iter()
+            .filter(is_rival)
+            .min_by_key(|it| waiting(it))
+            .cloned()
+    }
+
     /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop.
     /// Backlog is checked wherever it arrives, so it is spread over the nodes.
     pub(crate) fn choose(&self, errand: Errand) -> Option<Carrier> {
@@ -160,9 +201,7 @@ impl Carriers {
         let open = ranked.iter().filter_map(|it| self.to(it, errand.lane));
         let (fit, unfit): (Vec<_>, Vec<_>) =
             (open.filter(is_open)).partition(|it| it.is_fit(errand.group.as_ref()));
-        let is_sound_node =
-            |it: &&Carrier| it.link.node.is_some() && !it.upstream.has_lately_failed();
-        let mut nodes = fit.iter().take_while(is_sound_node);
+        let mut nodes = fit.iter().take_while(|it| it.is_to_sound_node());
         let best = match errand.lane {
             Lane::Live => nodes.find(|it| it.link.node == leader),
             _ => (errand.draw.checked_rem(nodes.clone().count())).and_then(|it| nodes.nth(it)),

@@ -26,7 +26,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 use tokio_websockets::Message;
 
-pub(crate) use self::carriers::{Carrier, Carriers, Errand};
+pub(crate) use self::carriers::{Carrier, Carriers, Errand, InLobby};
 pub(crate) use self::guest::Guest;
 pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;

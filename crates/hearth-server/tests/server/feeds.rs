@@ -312,3 +312,19 @@ async fn long_frames_reach_a_crowd_whole_between_other_messages_and_through_full
     slow.reach(152).await;
     assert_eq!(slow.entries, crowd[0].entries);
 }
+
+#[tokio::test]
+async fn a_reader_far_behind_long_posts_costs_one_read_of_each() {
+    const POSTS: usize = 200;
+    const BYTES: usize = 60_000;
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let mut last = 0;
+    for number in 0..POSTS {
+        last = writer.post(&owner, group, &[number as u8; BYTES]).await.1;
+    }
+    let mut reader = Reader::as_member(cluster.address(1), after(group, 0), &owner).await;
+    reader.reach(last).await;
+    assert_eq!(reader.bodies.len(), POSTS);
+    let read_bytes = hearth_client::counts::all()["bytes_read_for_frames"];
+    assert!(read_bytes < 2 * (POSTS * BYTES) as u64, "{read_bytes}");
+}

@@ -7,14 +7,14 @@ use hearth_core::wire::{
     Beat, Carried, ClientMessage, Hold, Outcome, ProblemCode, Reply, Request, ServerMessage,
     Submission, Submit,
 };
-use hearth_core::{Action, Blob, cbor, limits};
+use hearth_core::{Action, Blob, EditId, cbor, limits};
 use hearth_server::relay::Relay;
 
 use crate::bodies::{TEXT, body, post_and_hold, supply};
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
 use crate::support::{
-    Client, Cluster, Member, eventually, forged, http, http_text, numbers, verdicts,
+    Client, Cluster, Group, Member, eventually, forged, http, http_text, numbers, verdicts,
 };
 use crate::wire::Wire;
 
@@ -141,6 +141,16 @@ async fn a_writer_and_its_offers_move_from_nodes_that_freeze() {
 
 #[tokio::test]
 async fn a_retraction_passes_backlog_that_is_stuck_on_its_way_upstream() {
+    passes_stuck_backlog(|_, post| Action::Retract { post }).await;
+}
+
+#[tokio::test]
+async fn a_live_post_passes_its_own_servers_backlog_that_is_stuck_on_its_way_upstream() {
+    passes_stuck_backlog(|group, _| group.post(b"just now")).await;
+}
+
+/// The `action` is given a group, and a post in it.
+async fn passes_stuck_backlog(action: fn(Group, EditId) -> Action) {
     let (cluster, mut direct, owner, group) = founded(1).await;
     let (post, _) = direct.post(&owner, group, b"regretted").await;
     let (relay, wires) = wired(&cluster).await;
@@ -149,11 +159,11 @@ async fn a_retraction_passes_backlog_that_is_stuck_on_its_way_upstream() {
     let runs = owner.backlog(group, 1, 32);
     writer.send_runs(&runs).await;
     writer.send(ClientMessage::Ping(Beat { token: 7 })).await;
-    let retraction = Submission {
+    let live = Submission {
         token: 9,
-        ..owner.edit(group.id, Action::Retract { post }).1
+        ..owner.edit(group.id, action(group, post)).1
     };
-    let (runs, epoch) = (vec![retraction], None);
+    let (runs, epoch) = (vec![live], None);
     (writer.send(ClientMessage::Submit(Submit { runs, epoch }))).await;
     // No pong comes first, which would have the client send more.
     let answered = loop {

@@ -755,6 +755,34 @@ async fn copying_leaves_the_log_its_room_and_goes_on_once_there_is_more() {
 }
 
 #[tokio::test]
+async fn a_replica_that_waits_for_room_spends_little_on_texts_and_copies_them_later() {
+    /// A replica that takes a text has written it within this time.
+    const WRITTEN: Duration = Duration::from_millis(500);
+    let (mut cluster, _, owner, group) = setting().await;
+    let disk = SmallDisk(cluster.configs[&3].data.clone());
+    cluster.stop(3);
+    if !disk.mount("mode=700,size=900m") {
+        return eprintln!("skipped: this user may not mount a small disk");
+    }
+    cluster.start_node(3);
+    cluster.ready().await;
+    cluster.until_at_rest(3).await;
+    assert!(disk.mount("remount,size=200m"));
+    let left_out = async || {
+        let text = format!("text {:032x}", rand::random::<u128>()).into_bytes();
+        let mut client = cluster.connect(1).await;
+        let others = [(); 40].map(|()| attach(post(&owner, group).1, TEXT, false));
+        client.save(&others).await;
+        client.post(&owner, group, &text).await;
+        sleep(WRITTEN).await;
+        (cluster.copies_on(3, &text) == 0).then_some(text)
+    };
+    let text = eventually("a text is left out of its journal", left_out).await;
+    assert!(disk.mount("remount,size=900m"));
+    until_copies(&cluster, &text, 3).await;
+}
+
+#[tokio::test]
 async fn a_replica_that_is_low_on_disk_does_not_hold_up_every_upload() {
     /// How long an upload waits for a replica that holds its share.
     const HELD: Duration = Duration::from_secs(2);

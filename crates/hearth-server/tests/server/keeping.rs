@@ -426,7 +426,8 @@ async fn a_post_keeps_some_text_while_that_of_its_revision_is_pending() {
     let mut unsigned = bare.clone();
     unsigned.conditions.get_or_insert_default().textless = true;
     let damaged = attach(bare.clone(), b"another text", false);
-    for run in [bare.clone(), unsigned, damaged, doomed.clone()] {
+    let flagged = attach(bare.clone(), b"corrected", true);
+    for run in [bare.clone(), unsigned, damaged, flagged, doomed.clone()] {
         eventually("it waits", async || {
             let Outcome::Answers(all) = client.submit(std::slice::from_ref(&run)).await.pop()?
             else {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use hearth_core::page::Waiver;
+use hearth_core::page::Waivers;
 use hearth_core::wire::call::GetAttestations;
 use hearth_core::wire::{ClientMessage, Follow, Outcome, ServerMessage, Submission};
 use hearth_core::{
@@ -77,13 +77,23 @@ pub(crate) async fn start_epoch(cluster: &Cluster, node: usize) {
     cluster.ready().await;
 }
 
-/// Has the operator waive the owner. The seal takes the number before that edit's.
+/// Has the operator waive the owner, and everyone's devices. The seal takes the number before that edit's.
 pub(crate) async fn end_seal(cluster: &Cluster, owner: &Member, group: Group) -> u64 {
+    let (members, devices) = (vec![owner.device.author], Some(Vec::new()));
+    let waivers = Waivers {
+        members,
+        closings: Vec::new(),
+        devices,
+    };
+    waive(cluster, group, waivers).await
+}
+
+pub(crate) async fn waive(cluster: &Cluster, group: Group, waivers: Waivers) -> u64 {
     let mut client = cluster.connect(1).await;
     let key = key_with_serial(cluster, client.hello.warrant.as_ref().unwrap().serial);
     let end = Action::EndSeal {
         epoch: client.hello.epoch.unwrap(),
-        waive: Box::new([Waiver::Member(owner.device.author)].into_iter().collect()),
+        waive: waivers.into(),
         by: Some(key.warrant().into()),
     };
     let mut operator = Member::new();
@@ -112,6 +122,19 @@ pub(crate) fn roll_back(data: &Path) {
 pub(crate) async fn restore(cluster: &mut Cluster) {
     while_stopped(cluster, |_, data| roll_back(data));
     cluster.ready().await;
+}
+
+/// Loses entries of `owner`'s other group, so that every shard may have lost some, and begins a new epoch.
+pub(crate) async fn lose_entries(cluster: &mut Cluster, owner: &Member) {
+    let other = cluster.connect(1).await.found(owner).await;
+    back_up(cluster);
+    cluster.connect(1).await.save(&owner.posts(other, 1)).await;
+    let header = header_after(cluster, other, 2).await;
+    restore(cluster).await;
+    let mut reader = cluster.connect(1).await;
+    reader.send(ClientMessage::Seen(header.into())).await;
+    until_halted(cluster, 1, &[other]).await;
+    start_epoch(cluster, 1).await;
 }
 
 /// A key that the host has warranted.

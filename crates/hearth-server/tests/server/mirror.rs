@@ -1,17 +1,20 @@
 //! What a relay answers by itself, and that nobody gets past a closing by asking a relay that has yet to hear of it.
 
-use hearth_core::wire::call::{BodyRef, FindPosts, GetBodies, GetMembers, GetSummary, SummaryFor};
-use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::page::{Waiver, Waivers};
+use hearth_core::wire::call::{
+    BodyRef, FindPosts, GetAttestations, GetBodies, GetMembers, GetSummary, SummaryFor,
+};
+use hearth_core::wire::{Awaits, Problem, ProblemCode};
 use hearth_core::{
-    Action, Cid, Closes, Closings, EditId, FORMAT_VERSION, NamedClosing, PostUri, Seq, Signed,
-    Standing,
+    Action, Cid, Closes, Closings, Device, EditId, FORMAT_VERSION, NamedClosing, PostUri,
+    SecretKey, Seq, Signed, Standing,
 };
 use hearth_server::relay::Relay;
 use tokio::time::timeout;
 
 use crate::access::two_devices;
 use crate::feeds::founded;
-use crate::loss::{key_with_serial, start_epoch};
+use crate::loss::{key_with_serial, lose_entries, start_epoch, waive};
 use crate::reader::{QUIET, Reader, after, connect};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 use crate::wire::Wire;
@@ -44,6 +47,7 @@ impl Mirrored {
         let far = cluster.relay(&[near.address()]);
         let mut readers = Vec::new();
         for relay in [&near, &far] {
+            until_in_epoch_of(relay, &writer).await;
             let mut reader = Reader::as_member(relay.address(), after(group, 0), &owner).await;
             reader.head().await;
             readers.push(reader);
@@ -56,6 +60,40 @@ impl Mirrored {
             writer,
             owner,
             group,
+        }
+    }
+
+    /// A private group on a shard that may have lost entries, with a member and their post. Its owner has the root key.
+    async fn after_a_loss() -> (Self, Member, EditId) {
+        let (mut cluster, mut writer, owner, group) = founded(1).await;
+        writer.close(&owner, group).await;
+        let member = writer.join(group).await;
+        let (post, _) = writer.post(&member, group, b"secret").await;
+        lose_entries(&mut cluster, &owner).await;
+        let writer = cluster.connect(1).await;
+        (
+            Self::of(cluster, writer, owner.by_root_key(), group).await,
+            member,
+            post,
+        )
+    }
+
+    /// Neither a node nor a relay lets `member` in, and the owner's server does not take them for a peer who may read.
+    async fn assert_awaits(&mut self, member: &Member, post: EditId, awaits: Awaits) {
+        let asked = self.writer.call(find(self.group, post), Some(member)).await;
+        assert_eq!(asked.unwrap_err().awaits, Some(awaits));
+        self.assert_refused(member, post, ProblemCode::Forbidden)
+            .await;
+        let row = self
+            .writer
+            .call(own_row(self.group, member), Some(&self.owner));
+        assert_eq!(row.await.unwrap_err().awaits, Some(awaits));
+    }
+
+    async fn assert_reads(&self, member: &Member, seq: Seq) {
+        for relay in &self.relays {
+            let mut reader = Reader::as_member(relay.address(), after(self.group, 0), member).await;
+            reader.reach(seq).await;
         }
     }
 
@@ -120,6 +158,14 @@ impl Mirrored {
             .await;
         }
     }
+}
+
+/// A relay sends away the clients that it has greeted before it heard of a later epoch than the first.
+async fn until_in_epoch_of(relay: &Relay, client: &Client) {
+    eventually("the relay has heard of the epoch", async || {
+        (connect(relay.address()).await.hello.epoch >= client.hello.epoch).then_some(())
+    })
+    .await;
 }
 
 fn own_row(group: Group, member: &Member) -> GetMembers {
@@ -275,6 +321,134 @@ async fn a_member_whose_lost_ban_a_seal_lists_gets_nothing_from_a_relay() {
         .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_whose_ban_is_lost_reads_nothing() {
+    let (mut it, member, post) = Mirrored::after_a_loss().await;
+    let (group, member) = (it.group, member.by_root_key());
+    let epoch = it.writer.hello.epoch.unwrap();
+    // First the seal has yet to begin. Then it waits for the owner's device.
+    for has_begun in [false, true] {
+        it.assert_awaits(&member, post, Awaits::Seal).await;
+        let get = GetAttestations {
+            group: group.id,
+            ids: vec![post],
+            closings_after: 0,
+        };
+        let found = it.writer.call(get, Some(&member)).await.unwrap();
+        assert_eq!((found.verdicts.len(), found.readers), (1, None));
+        if !has_begun {
+            let devices = Vec::new();
+            (it.writer
+                .act(&it.owner, group, Action::Report { epoch, devices }))
+            .await;
+        }
+    }
+    // Its author can still retract it.
+    it.writer
+        .act(&member, group, Action::Retract { post })
+        .await;
+
+    let seq = waive(&it.cluster, group, Waivers::default()).await;
+    it.assert_reads(&member, seq).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_absent_members_stolen_device_reads_nothing() {
+    let (mut it, stolen, post) = Mirrored::after_a_loss().await;
+    let (group, root) = (it.group, stolen.by_root_key());
+    let seq = waive(
+        &it.cluster,
+        group,
+        [Waiver::Member(it.owner.device.author)]
+            .into_iter()
+            .collect(),
+    )
+    .await;
+    // The seal is gone, so the relays mirror the members.
+    it.assert_reads(&root, seq).await;
+    it.assert_awaits(&stolen, post, Awaits::Vouch).await;
+
+    let device = Device::granted(&root.device.key, SecretKey::from_seed(&rand::random()));
+    let (good, epoch) = (Member { device }, it.writer.hello.epoch.unwrap());
+    let vouch = Action::vouch(&root.device.key, epoch, vec![good.device.key.public()]);
+    let (_, seq) = it.writer.act(&good, group, vouch).await;
+    it.assert_reads(&good, seq).await;
+    it.assert_awaits(&stolen, post, Awaits::Vouch).await;
+
+    // A relay knows that by itself, whether it saw the entry or was told of it by a node.
+    let late = it.cluster.relay(&[it.wire.address]);
+    until_in_epoch_of(&late, &it.writer).await;
+    let mut reader = Reader::as_member(late.address(), after(group, 0), &root).await;
+    reader.reach(seq).await;
+    reader
+        .client
+        .call(own_row(group, &root), Some(&root))
+        .await
+        .unwrap();
+    let refused = Reader::as_member(late.address(), after(group, 0), &stolen)
+        .await
+        .end()
+        .await;
+    assert_eq!(refused.awaits, Some(Awaits::Vouch));
+    let devices = Some(vec![stolen.device.author]);
+    it.wire.trap.send_replace(Some(b"#reply"));
+    for relay in [&it.relays[0], &late] {
+        let mut client = connect(relay.address()).await;
+        client
+            .call(own_row(group, &good), Some(&good))
+            .await
+            .unwrap();
+    }
+    it.wire.trap.send_replace(None);
+
+    let seq = waive(
+        &it.cluster,
+        group,
+        Waivers {
+            devices,
+            ..Waivers::default()
+        },
+    )
+    .await;
+    it.assert_reads(&stolen, seq).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stolen_device_reads_nothing_at_a_relay_that_took_its_group_for_a_new_one() {
+    let (mut cluster, _, owner, _) = founded(1).await;
+    lose_entries(&mut cluster, &owner).await;
+    // As a lost founding that has come back with no proof.
+    let mut writer = cluster.connect(1).await;
+    let group = writer.found(&owner).await;
+    writer.close(&owner, group).await;
+    let stolen = writer.join(group).await;
+    let (post, seq) = writer.post(&owner, group, b"secret").await;
+    let mut it = Mirrored::of(cluster, writer, owner.by_root_key(), group).await;
+    it.assert_reads(&stolen, seq).await;
+
+    // A closing from before the loss shows that the group is older.
+    let word = Closings {
+        v: FORMAT_VERSION,
+        group: group.id,
+        epoch: 1,
+        closings: vec![NamedClosing {
+            id: EditId(rand::random()),
+            closes: Closes::Door {},
+        }],
+    };
+    let waivers = [
+        Waiver::Member(owner.device.author),
+        Waiver::Closing(word.closings[0].id),
+    ];
+    let serial = it.writer.hello.warrant.as_ref().unwrap().serial;
+    let closings = Signed::new(&word, &key_with_serial(&it.cluster, serial)).into();
+    (it.writer.act(&it.owner, group, Action::Recall { closings })).await;
+    let seq = waive(&it.cluster, group, waivers.into_iter().collect()).await;
+    it.until_relays_reach(seq).await;
+    it.assert_reads(&it.owner, seq).await;
+    it.assert_awaits(&stolen, post, Awaits::Vouch).await;
+}
+
 #[tokio::test]
 async fn without_a_majority_a_relay_lets_in_no_member_whom_it_has_mirrored() {
     let (mut it, member) = (Mirrored::start(3, true).await, Member::new());
@@ -342,4 +516,18 @@ async fn a_relay_fetches_a_text_once_and_gives_it_to_nobody_after_its_retraction
         fetch(&refs).await.unwrap_err().error,
         ProblemCode::Forbidden
     );
+}
+
+#[tokio::test]
+async fn a_pass_with_a_false_signature_lets_nobody_in_at_a_relay() {
+    let scene = Mirrored::start(1, true).await;
+    for relay in &scene.relays {
+        let client = connect(relay.address()).await;
+        let (mut follow, mut pass) = (after(scene.group, 0), client.pass(&scene.owner.device));
+        pass.sig.0[0] ^= 1;
+        follow.pass = Some(pass.into());
+        let mut reader = Reader::over(client, follow).await;
+        assert_eq!(reader.end().await.error, ProblemCode::AuthRequired);
+        assert_eq!(reader.cursor, 0);
+    }
 }

@@ -458,7 +458,8 @@ async fn a_relay_that_is_full_of_backlog_refuses_more_and_closes_no_connection()
         clients.push(crate::reader::connect(relay.address()).await);
     }
     clients[0].save(&owner.backlog(group, 1, 1)).await;
-    wire.carries.send_replace(false);
+    // Pings still pass, or the relay would soon take its only node for dead.
+    wire.holds_over_bytes.send_replace(4096);
     let text = vec![b'x'; 10_000];
     let body = |edit| hearth_core::wire::AttachedBody {
         edit,
@@ -475,12 +476,19 @@ async fn a_relay_that_is_full_of_backlog_refuses_more_and_closes_no_connection()
             client.send_runs(&runs).await;
         }
     }
-    wire.carries.send_replace(true);
+    wire.holds_over_bytes.send_replace(usize::MAX);
+    let mut refused = 0;
     for client in &mut clients {
         client.send(ClientMessage::Ping(Beat { token: 1 })).await;
-        while !matches!(
-            client.receive().await.expect("it stays open"),
-            ServerMessage::Pong(_)
-        ) {}
+        loop {
+            match client.receive().await.expect("it stays open") {
+                ServerMessage::Answers(answers) => {
+                    refused += (answers.runs.iter().filter(|it| is_busy(&it.outcome))).count();
+                }
+                ServerMessage::Pong(_) => break,
+                _ => {}
+            }
+        }
     }
+    assert!(refused > 0);
 }

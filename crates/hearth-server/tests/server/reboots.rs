@@ -1,11 +1,12 @@
 //! A node that may have forgotten a revocation waits for those that could know of it, and says so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
+use crate::reader::{Reader, after};
 use crate::support::*;
 
 /// Five nodes, of which two voters of the catalog are dead. The group has all its replicas on the others.
@@ -22,13 +23,18 @@ fn replicas(shard: &Value) -> BTreeSet<usize> {
     serde_json::from_value(shard["replicas"].clone()).unwrap()
 }
 
+/// Those of the catalog.
+async fn voters_at_rest(cluster: &Cluster) -> BTreeSet<usize> {
+    let is_at_rest = async || cluster.admin(1, "/cluster").await["atRest"] == true;
+    eventually("it is at rest", async || is_at_rest().await.then_some(())).await;
+    let shards = cluster.admin(1, "/status").await["shards"].take();
+    replicas(shards.as_array().unwrap().last().unwrap())
+}
+
 impl Scene {
     async fn start() -> Self {
         let mut cluster = Cluster::start_with(5, |layout| layout.shards = 10).await;
-        let is_at_rest = async || cluster.admin(1, "/cluster").await["atRest"] == true;
-        eventually("it is at rest", async || is_at_rest().await.then_some(())).await;
-        let shards = cluster.admin(1, "/status").await["shards"].take();
-        let voters = replicas(shards.as_array().unwrap().last().unwrap());
+        let voters = voters_at_rest(&cluster).await;
         let (mut client, owner) = (cluster.connect(1).await, Member::new());
         let (group, holders) = eventually("a group is apart from the catalog", async || {
             let group = client.found(&owner).await;
@@ -67,8 +73,18 @@ impl Scene {
 
     /// Gives the operator's word, and says whether all that waited goes on.
     async fn go_on(&self) -> bool {
+        self.give(self.word().await).await
+    }
+
+    async fn word(&self) -> Value {
         let admin = self.cluster.admin_client(self.node);
-        let go_on = move || admin.post("/go-on", &admin.get::<Value>("/go-on")?);
+        let word = spawn_blocking(move || admin.get("/go-on"));
+        word.await.unwrap().unwrap()
+    }
+
+    async fn give(&self, word: Value) -> bool {
+        let admin = self.cluster.admin_client(self.node);
+        let go_on = move || admin.post("/go-on", &word);
         let left: Value = spawn_blocking(go_on).await.unwrap().unwrap();
         left == json!({"shards": [], "nodes": []})
     }
@@ -91,6 +107,54 @@ async fn the_operators_word_ends_a_wait_for_a_lease_and_outlasts_a_restart_but_n
     scene.save().await;
     scene.reboot();
     scene.until_the_wait_is_named().await;
+}
+
+#[tokio::test]
+async fn the_operators_word_does_nothing_for_a_node_that_has_rebooted_since_it_was_given() {
+    let mut scene = Scene::start().await;
+    scene.reboot();
+    scene.until_the_wait_is_named().await;
+    let word = scene.word().await;
+    scene.reboot();
+    scene.until_the_wait_is_named().await;
+    assert!(!scene.give(word).await);
+    assert!(scene.go_on().await);
+    scene.save().await;
+}
+
+#[tokio::test]
+async fn a_node_whose_catalog_lacks_groups_serves_them_though_that_has_no_majority() {
+    let mut cluster = Cluster::start_with(5, |layout| layout.shards = 10).await;
+    let voters = voters_at_rest(&cluster).await;
+    let node = (1..=5).find(|it| !voters.contains(it)).unwrap();
+    let dead = BTreeSet::from_iter(voters.iter().copied().take(2));
+    let founder = *voters.last().unwrap();
+    cluster.stop(node);
+    let (mut client, owner) = (cluster.connect(founder).await, Member::new());
+    // The node has a replica of one of these groups, and none of the other.
+    let mut groups = BTreeMap::new();
+    eventually("two groups outlast the catalog", async || {
+        let group = client.found(&owner).await;
+        let path = format!("/groups/{}", group.id);
+        let holders = replicas(&cluster.admin(founder, &path).await);
+        if (&holders - &dead).len() >= 2 {
+            groups.insert(holders.contains(&node), group);
+        }
+        (groups.len() == 2).then_some(())
+    })
+    .await;
+    dead.iter().for_each(|it| cluster.kill(*it));
+    cluster.start_node(node);
+    for group in groups.into_values() {
+        let mut client = cluster.connect(node).await;
+        let (_, seq) = client.post(&owner, group, b"still here").await;
+        let address = cluster.configs[&node].listen;
+        let is_fed = async || {
+            let mut reader = Reader::as_member(address, after(group, 0), &owner).await;
+            reader.is_fed(seq).await.then_some(())
+        };
+        eventually("it serves a reader", is_fed).await;
+    }
 }
 
 #[tokio::test]

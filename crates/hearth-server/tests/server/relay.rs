@@ -511,3 +511,31 @@ async fn another_clusters_credentials_get_a_relay_nothing() {
         .await;
     assert!(refused.unwrap_err().message.contains("another host"));
 }
+
+#[tokio::test]
+async fn a_forged_offer_through_a_relay_is_asked_for_nothing() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    writer.act(&owner, group, group.post(b"at home")).await;
+    for is_forged in [true, false] {
+        let mut home = connect(relay.address()).await;
+        let mut pass = home.pass(&owner.device);
+        pass.sig.0[0] ^= u8::from(is_forged);
+        let hold = Hold {
+            passes: vec![pass],
+            ..Hold::default()
+        };
+        home.send(ClientMessage::Hold(hold)).await;
+        // The offer has reached the node before an edit that is sent after it as backlog.
+        let mut runs = owner.posts(group, 1);
+        runs[0].backlog = true;
+        home.save(&runs).await;
+        let mut reader = connect(cluster.address(1)).await;
+        let is_asked = tokio::select! {
+            biased;
+            () = async { while !matches!(home.receive().await.unwrap(), ServerMessage::Want(_)) {} } => true,
+            _ = reader.call(newest(group), None) => false,
+        };
+        assert_eq!(is_asked, !is_forged);
+    }
+}

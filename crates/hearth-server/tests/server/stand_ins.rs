@@ -7,7 +7,7 @@ use aws_lc_rs::hmac;
 use futures_util::{SinkExt, StreamExt};
 use hearth_client::{Address, Config, Connection, Event, Network, Vetting};
 use hearth_core::wire::{
-    ANY_PROXY, Approach, ClientMessage, Endorse, Endorsement, Hello, Identity, Pass, ProblemCode,
+    Approach, ClientMessage, Endorse, Endorsement, Hello, Identity, Pass, ProblemCode,
     ServerMessage,
 };
 use hearth_core::{Blob, Device, Hash};
@@ -202,7 +202,7 @@ async fn a_server_that_names_no_proxy_vouches_for_none() {
     }
     let sound = cluster.operator();
     let mut hello = cluster.greeting_naming(&sound).await;
-    let (session, urls) = (None, vec![ANY_PROXY.into()]);
+    let (session, urls) = (None, vec!["*".into()]);
     let identity = Identity::of_relay(&sound, Approach { session, urls }, &hello.challenge);
     hello.identity = Some(identity.into());
     let why = proxy.greet_with(&cluster, hello).await.unwrap_err();
@@ -236,17 +236,13 @@ async fn a_new_client_signs_no_working_challenge_that_comes_without_an_identity(
 }
 
 #[tokio::test]
-async fn a_client_takes_a_host_of_an_earlier_release_only_when_told_to() {
-    let (cluster, mut front) = (Cluster::start(1).await, Front::new().await);
+async fn a_client_takes_no_host_that_is_too_old_to_prove_who_it_is() {
+    let (cluster, front) = (Cluster::start(1).await, Front::new().await);
     let mut hello = cluster.connect(1).await.hello;
     hello.rules = Some(4);
     (hello.identity, hello.challenge) = (None, hello.challenge[..68].to_vec().into());
-    let why = front.greet_with(&cluster, hello.clone()).await.unwrap_err();
-    assert!(why.contains("--older-host"), "{why}");
-    let mut vetting = front.network.vetting();
-    vetting.allow_older_host();
-    front.network = front.network.with_vetting(vetting);
-    assert_eq!(front.greet_with(&cluster, hello).await, Ok(()));
+    let why = front.greet_with(&cluster, hello).await.unwrap_err();
+    assert!(why.contains("must upgrade it"), "{why}");
 }
 
 #[tokio::test]
@@ -316,7 +312,7 @@ async fn a_client_that_hears_only_the_thief_of_a_revoked_relays_credentials_send
     assert!(why.unwrap_err().contains("does not vouch"));
     let rules = Some(5);
     let why = front.greet_with(&cluster, Hello { rules, ..hello }).await;
-    assert!(why.unwrap_err().contains("--older-host"));
+    assert!(why.unwrap_err().contains("must upgrade it"));
 }
 
 #[tokio::test]

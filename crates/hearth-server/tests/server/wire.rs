@@ -20,6 +20,8 @@ pub(crate) struct Wire {
     pub(crate) trap: watch::Sender<Option<&'static [u8]>>,
     /// The same when more than this many bytes are about to go to the server at once.
     pub(crate) most_up_bytes: watch::Sender<usize>,
+    /// A connection waits while it is about to carry more than this many bytes at once. Others go on.
+    pub(crate) holds_over_bytes: watch::Sender<usize>,
     pub(crate) down_bytes: Arc<AtomicUsize>,
     /// The bytes that have come back on each connection.
     connections: Arc<Mutex<Vec<Weak<AtomicUsize>>>>,
@@ -34,6 +36,7 @@ impl Wire {
             carries: watch::Sender::new(true),
             trap: watch::Sender::new(None),
             most_up_bytes: watch::Sender::new(usize::MAX),
+            holds_over_bytes: watch::Sender::new(usize::MAX),
             down_bytes: Arc::default(),
             connections: Arc::default(),
         };
@@ -77,8 +80,10 @@ impl Wire {
         passes: impl Fn(&[u8]) -> bool,
     ) -> Option<()> {
         let (mut buffer, mut carries) = (vec![0; 64 << 10], self.carries.subscribe());
+        let mut holds_over = self.holds_over_bytes.subscribe();
         loop {
             let count = from.read(&mut buffer).await.ok()?;
+            holds_over.wait_for(|most| count <= *most).await.ok()?;
             carries.wait_for(|carries| *carries).await.ok()?;
             (count > 0).then_some(())?;
             if !passes(&buffer[..count]) {

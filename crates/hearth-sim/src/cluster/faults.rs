@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
-use hearth_replica::consensus::Consensus;
+use hearth_replica::consensus::{Consensus, Starts};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, File, MemoryDisk};
 use rand::Rng;
@@ -229,7 +229,7 @@ impl<M: Machine> Cluster<M> {
     pub fn go_on(&mut self) {
         let running = self.running();
         let views = running.iter().filter_map(|id| self.view(*id));
-        let awaited = views.flat_map(Consensus::awaited).collect();
+        let awaited = merged(views.flat_map(Consensus::to_excuse));
         self.excuse(&awaited);
     }
 
@@ -241,16 +241,27 @@ impl<M: Machine> Cluster<M> {
                 let status = self.view(*id).and_then(|it| it.status().remove(&shard));
                 status.is_some_and(|it| it.last_index == 0)
             };
-            let awaited = views.flat_map(Consensus::awaited);
+            let awaited = views.flat_map(Consensus::to_excuse);
             let awaited = awaited.filter(|(shard, ids)| ids.iter().all(|id| is_empty(*shard, id)));
-            self.excuse(&awaited.collect());
+            self.excuse(&merged(awaited));
         }
     }
 
     /// Gives that word for waits that were seen earlier.
     pub fn excuse(&mut self, awaited: &BTreeMap<ShardId, BTreeSet<NodeId>>) {
+        self.excuse_for(awaited, &self.starts());
+    }
+
+    /// The starts that the running nodes know of.
+    pub fn starts(&self) -> Starts {
+        let views = self.running().into_iter().filter_map(|id| self.view(id));
+        views.flat_map(Consensus::starts).collect()
+    }
+
+    /// Repeats a word that was given for these `starts`.
+    pub fn excuse_for(&mut self, awaited: &BTreeMap<ShardId, BTreeSet<NodeId>>, starts: &Starts) {
         for id in self.running() {
-            self.consensus(id).expect("it runs").excuse(awaited);
+            self.consensus(id).expect("it runs").excuse(awaited, starts);
         }
     }
 
@@ -329,4 +340,15 @@ fn last_frame(segment: &dyn File) -> io::Result<Range<u64>> {
         (last, start, next) = (start..end, end, Some(number.wrapping_add(1)));
     }
     Ok(last)
+}
+
+/// Joins what several nodes wait for in each shard, as `hearth cluster go-on` does.
+fn merged(
+    waits: impl Iterator<Item = (ShardId, BTreeSet<NodeId>)>,
+) -> BTreeMap<ShardId, BTreeSet<NodeId>> {
+    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+    for (shard, nodes) in waits {
+        all.entry(shard).or_default().extend(nodes);
+    }
+    all
 }

@@ -118,6 +118,7 @@ impl<M: Machine> Cluster<M> {
             jobs: self.jobs,
             commands: self.oracle.commands(),
             snapshots: self.oracle.snapshots,
+            rewinds: self.oracle.rewinds,
         }
     }
 

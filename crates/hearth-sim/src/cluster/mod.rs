@@ -258,7 +258,7 @@ impl<M: Machine> Cluster<M> {
             job,
             tasks,
             events,
-        } = process.consensus.poll(clock_ms);
+        } = process.poll(clock_ms);
         process.tasks.extend(tasks);
         if let Some(job) = job {
             self.jobs += 1;

@@ -2,10 +2,12 @@
 //!
 //! - **One log.** An index holds the same task, after the same task, on every node and for ever.
 //!   So a command that any node applied is never lost, moved or skipped.
+//! - **Nothing early is seen.** A command that a machine had early counts as applied once it is said to be
+//!   committed. Until then that machine shows nothing of it and gets no committed task, unless it drops it.
 //! - **True answers.** A token comes back once, and with the command that it was proposed with.
 //! - **Fresh reads.** A confirmed read sees all that any node had applied when it was asked for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use hearth_replica::consensus::{Refusal, Report, Task, Token};
@@ -48,12 +50,15 @@ pub(super) struct Oracle {
     pub(super) recovered_in: BTreeMap<ShardId, u64>,
     /// The last task that each machine has had.
     cursors: BTreeMap<(NodeId, ShardId), u64>,
+    /// The commands that each has had after that, which are not yet committed.
+    early: BTreeMap<(NodeId, ShardId), VecDeque<(u64, Bytes)>>,
     /// The index of each snapshot whose last chunk a machine has.
     imports: BTreeMap<(NodeId, ShardId), u64>,
     open: BTreeMap<Token, (NodeId, Request)>,
     pub(super) outcomes: BTreeMap<Token, Outcome>,
     last_token: Token,
     pub(super) snapshots: u64,
+    pub(super) rewinds: u64,
 }
 
 impl Oracle {
@@ -120,6 +125,7 @@ impl Oracle {
     pub(super) fn stop(&mut self, node: NodeId) {
         self.open.retain(|_, (asked, _)| *asked != node);
         self.cursors.retain(|(of, _), _| *of != node);
+        self.early.retain(|(of, _), _| *of != node);
         self.imports.retain(|(of, _), _| *of != node);
         self.outdated.retain(|(of, _)| *of != node);
     }
@@ -153,7 +159,22 @@ impl Oracle {
         epoch: impl Fn() -> Option<u64>,
     ) {
         let cursor = self.cursor(node, shard);
+        let early = self.early.entry((node, shard)).or_default();
+        if let (Task::Show { index, .. }, Some((first, _))) = (task, early.front()) {
+            assert!(index < first, "node {node} showed what is not committed");
+        }
         let (index, command) = match task {
+            Task::ApplyEarly { index, command } => {
+                return early.push_back((*index, command.clone()));
+            }
+            Task::Commit { index: last } => {
+                let count = early.partition_point(|(index, _)| index <= last);
+                for (index, command) in Vec::from_iter(early.drain(..count)) {
+                    self.step(node, shard, (index, Some(command)), &epoch);
+                }
+                return assert_eq!(self.cursor(node, shard), *last);
+            }
+            Task::Rewind => return self.rewinds += 1,
             Task::Apply { index, command } => (*index, Some(command.clone())),
             Task::Show {
                 index,
@@ -188,6 +209,7 @@ impl Oracle {
                 return;
             }
             Task::Discard | Task::MakeRoom | Task::SetAside { .. } => {
+                early.clear();
                 self.cursors.remove(&(node, shard));
                 self.outdated.remove(&(node, shard));
                 return;
@@ -202,6 +224,22 @@ impl Oracle {
                 return;
             }
         };
+        assert!(
+            early.is_empty(),
+            "node {node} went on from a command that is not committed"
+        );
+        self.step(node, shard, (index, command), &epoch);
+    }
+
+    /// Checks a machine's next committed task.
+    fn step(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        (index, command): (u64, Option<Bytes>),
+        epoch: impl Fn() -> Option<u64>,
+    ) {
+        let cursor = self.cursor(node, shard);
         let step = (cursor, command);
         // What an old disk replays may happen to begin where the new log ends. It is no part of that.
         let is_old = |recovered_in: &u64| epoch().is_some_and(|it| it < *recovered_in);
@@ -230,13 +268,17 @@ impl Oracle {
             && next.is_some()
         {
             self.cursors.insert((node, shard), index);
+            self.early.remove(&(node, shard));
             self.snapshots += 1;
             self.copies.stored(node, shard, index, &self.log);
         }
         match *report {
             Report::Flushed(index) => self.copies.stored(node, shard, index, &self.log),
             Report::Discarded => self.copies.stored(node, shard, 0, &self.log),
-            Report::Reopened(Some(index)) => drop(self.cursors.insert((node, shard), index)),
+            Report::Reopened(Some(index)) => {
+                self.early.remove(&(node, shard));
+                self.cursors.insert((node, shard), index);
+            }
             _ => {}
         }
     }

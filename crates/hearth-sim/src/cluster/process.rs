@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hearth_replica::consensus::{Config, Consensus, Report, Task};
+use hearth_replica::consensus::{Config, Consensus, Output, Report, Task};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::{Disk, MemoryDisk};
 use hearth_store::wal::{Done, Job, TRACE_NAME, Wal};
@@ -40,6 +40,9 @@ pub(super) struct Process<M> {
     pub(super) tasks: VecDeque<(ShardId, Task)>,
     /// Whether consensus has had input since its last poll.
     pub(super) has_input: bool,
+    /// Whether a job waits a step for the commands that are decided early, as it does on a server that keeps up.
+    awaits_votes: bool,
+    has_held_job: bool,
 }
 
 /// A crash can come before a job, during it, or between it and the news of it.
@@ -75,7 +78,20 @@ impl<M: Machine> Process<M> {
             job: None,
             tasks: VecDeque::new(),
             has_input: true,
+            awaits_votes: seed.is_multiple_of(2),
+            has_held_job: false,
         })
+    }
+
+    pub(super) fn poll(&mut self, clock_ms: u64) -> Output {
+        let may_hold = self.awaits_votes && !self.has_held_job;
+        let output = self.consensus.poll_with(clock_ms, |tasks| {
+            let is_early = |(_, task): &(_, Task)| matches!(task, Task::ApplyEarly { .. });
+            self.has_held_job = may_hold && tasks.iter().any(is_early);
+            !self.has_held_job
+        });
+        self.has_input |= self.has_held_job;
+        output
     }
 
     pub(super) fn take_job(&mut self, job: Job, due_ms: u64) {

@@ -1,7 +1,7 @@
 //! Stands in for the task with which each node mends its bad blocks and compares its digests.
 
-use hearth_replica::NodeId;
-use hearth_replica::machine::{Machine, Mending, Search};
+use hearth_replica::machine::{Error, Machine, Mend, Mending, Search};
+use hearth_replica::{NodeId, ShardId};
 
 use super::Server;
 use crate::Cluster;
@@ -31,18 +31,29 @@ pub(super) fn step(cluster: &mut Cluster<Server>) {
 }
 
 fn mend(own: &Machine, peers: &[&Machine]) {
-    for (shard, mut pass) in own.begin_mends() {
-        loop {
-            match pass.step(1 << 20).expect("reads do not fail") {
-                Mending::Reading => {}
-                Mending::Needs(gap) => {
-                    let mut patches = peers.iter().flat_map(|peer| peer.patch_for(shard, gap));
-                    if !patches.any(|blocks| own.patch(&mut pass, gap, &blocks)) {
-                        pass.pass(gap).expect("reads do not fail");
-                    }
+    for (shard, pass) in own.begin_mends() {
+        // A step can write. As on a real node, a pass that fails is dropped, and the next turn begins another.
+        match finish(own, peers, shard, pass) {
+            Ok(()) => own.end_mend(shard, Search::Open),
+            Err(error) => assert!(
+                error.to_string().contains("the simulated disk failed"),
+                "mending failed on a sound disk: {error}"
+            ),
+        }
+    }
+}
+
+fn finish(own: &Machine, peers: &[&Machine], shard: ShardId, mut pass: Mend) -> Result<(), Error> {
+    loop {
+        match pass.step(1 << 20)? {
+            Mending::Reading => {}
+            Mending::Needs(gap) => {
+                let mut patches = peers.iter().flat_map(|peer| peer.patch_for(shard, gap));
+                if !patches.any(|blocks| own.patch(&mut pass, gap, &blocks)) {
+                    pass.pass(gap)?;
                 }
-                Mending::Done => break own.end_mend(shard, Search::Open),
             }
+            Mending::Done => return Ok(()),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use hearth_core::proof::sign_view;
 use hearth_core::wire::call::{Log, Pages};
 use hearth_core::wire::{
-    Call, ClientMessage, Follow, Head, Outcome, Probe, ProblemCode, Reply, Response, ServerMessage,
+    Call, ClientMessage, Follow, Outcome, Probe, ProblemCode, Reply, Response, ServerMessage,
     Submission,
 };
 use hearth_core::{Answer, Frame, GroupId, Retry, Run, SecretKey, Seq, Signed, Wait};
@@ -17,7 +17,7 @@ use hearth_replica::{NodeId, ShardId};
 
 use super::Server;
 use crate::Cluster;
-use crate::words::{EPOCH, answered, hello};
+use crate::words::{EPOCH, answered, head, hello};
 
 const FRAME_ENTRIES: usize = 16;
 /// Followers get frames this often.
@@ -210,32 +210,15 @@ impl Front {
                 _ => self.answer(submission.token, host.answers.remove(&token)),
             }
         }
-        for (
-            token,
-            (
-                _,
-                source,
-                Probe {
-                    group,
-                    token: probe,
-                    ..
-                },
-            ),
-        ) in probes
-        {
+        for (token, (_, source, probe)) in probes {
+            let group = probe.group;
             // The replica that confirmed the read must still hold what it did then.
             if let Some(crate::Outcome::At(index)) = cluster.outcome(token)
                 && let Some((still, shard)) = self.source(cluster, group)
                 && (still == source && cluster.applied(source, shard) >= index)
                 && let Some(Ok(seq)) = self.reader(cluster, group).map(|reader| reader.head())
             {
-                self.replies.push(ServerMessage::Head(Head {
-                    group,
-                    token: probe,
-                    epoch: EPOCH,
-                    seq,
-                    proof: None,
-                }));
+                self.replies.push(head(&probe, seq, Some(&host.key)));
             }
         }
         if now_ms.is_multiple_of(FRAME_MS) {

@@ -13,6 +13,7 @@ use super::Server;
 use super::front::{Front, Host};
 use crate::Cluster;
 use crate::ledger::Ledger;
+use crate::words::Pieces;
 
 pub(super) struct Home {
     pub(super) client: Client,
@@ -33,6 +34,7 @@ struct Connection {
     /// Which of the node's processes accepted it.
     life: u64,
     requests: VecDeque<ClientMessage>,
+    pieces: Pieces,
 }
 
 impl Home {
@@ -96,16 +98,21 @@ impl Home {
                             front,
                             life,
                             requests: VecDeque::new(),
+                            pieces: Pieces::default(),
                         },
                     );
                 }
                 Output::Send { socket, message } => {
+                    let Some(connection) = self.connections.get_mut(&socket) else {
+                        continue;
+                    };
+                    let Some(message) = connection.pieces.join(message) else {
+                        continue;
+                    };
                     if let ClientMessage::Submit(submit) = &message {
                         self.last_run = submit.runs.last().cloned();
                     }
-                    self.connections
-                        .entry(socket)
-                        .and_modify(|it| it.requests.push_back(message));
+                    connection.requests.push_back(message);
                 }
                 Output::Close { socket } => drop(self.connections.remove(&socket)),
             }
@@ -131,6 +138,7 @@ impl Home {
                  front,
                  life,
                  requests,
+                 ..
              }| {
                 if cluster.view(front.node).is_none() || cluster.life(front.node) != *life {
                     self.client.closed(*socket, "the node is down".into());

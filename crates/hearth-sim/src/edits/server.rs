@@ -70,7 +70,8 @@ impl crate::Machine for Server {
     }
 
     fn run(&mut self, shard: ShardId, mut task: Task) -> anyhow::Result<()> {
-        if let (Task::Apply { index, command }, Some(bend)) = (&mut task, self.bend)
+        if let (Task::Apply { index, command } | Task::ApplyEarly { index, command }, Some(bend)) =
+            (&mut task, self.bend)
             && *index > self.bend_after
         {
             *command = bend(command);

@@ -162,7 +162,7 @@ impl Group {
         let blanks: Vec<_> = keys.iter().copied().map(Page::empty).collect();
         let pages = keys.iter().zip(&blanks);
         let pages = pages.map(|(key, blank)| (*key, self.state.pages.get(key).unwrap_or(blank)));
-        let mut view = sign_view(self.id, EPOCH, &self.log, pages, None, &self.key);
+        let mut view = sign_view(self.id, EPOCH, &self.log, pages, get.nonce, &self.key);
         let placed = |index| {
             let at = PostAt { channel: 0, index };
             Some(PlacedBody {

@@ -7,15 +7,15 @@
 use std::collections::BTreeMap;
 
 use hearth_core::wire::{
-    Call, ClientMessage, Ended, Follow, Head, Outcome, Probe, Problem, ProblemCode, Reply, Request,
-    Response, ServerMessage, Submission,
+    Call, ClientMessage, Ended, Follow, Outcome, Problem, ProblemCode, Reply, Request, Response,
+    ServerMessage, Submission,
 };
 use hearth_core::{Retry, Run, Seq, Wait};
 
 use super::cpu::{Cpu, Line};
 use super::group::{Group, QUIET};
 use super::network::Connection;
-use crate::words::{EPOCH, answered, hello};
+use crate::words::{Pieces, answered, head, hello};
 
 /// Each simulated client stands for this many, so each of its requests costs this many times as much.
 const CROWD: u64 = 50;
@@ -69,6 +69,7 @@ struct Feed {
 pub(super) struct Node {
     cpu: Cpu<Job>,
     feeds: BTreeMap<Connection, Feed>,
+    pieces: BTreeMap<Connection, Pieces>,
 }
 
 impl Node {
@@ -80,10 +81,14 @@ impl Node {
     }
 
     pub(super) fn close(&mut self, from: Connection) {
+        self.pieces.remove(&from);
         self.cpu.queue(Line::Sockets, MESSAGE_US, Job::Close(from));
     }
 
     pub(super) fn receive(&mut self, from: Connection, message: ClientMessage) {
+        let Some(message) = self.pieces.entry(from).or_default().join(message) else {
+            return self.cpu.queue(Line::Sockets, MESSAGE_US, Job::Apply);
+        };
         let work_us = match &message {
             ClientMessage::Probe(_) => PROBE_US,
             ClientMessage::Follow(_) => PASS_US,
@@ -182,10 +187,11 @@ impl Node {
             ClientMessage::Unfollow(it) if it.group == group.id => {
                 self.feeds.remove(&from).and(None)
             }
-            ClientMessage::Probe(probe) if probe.group == QUIET => Some(head(&probe, 0)),
-            ClientMessage::Probe(probe) => self
-                .shut_out(group, from)
-                .or_else(|| (self.feeds.contains_key(&from)).then(|| head(&probe, group.head()))),
+            ClientMessage::Probe(probe) if probe.group == QUIET => Some(head(&probe, 0, None)),
+            ClientMessage::Probe(probe) => self.shut_out(group, from).or_else(|| {
+                (self.feeds.contains_key(&from))
+                    .then(|| head(&probe, group.head(), Some(&group.key)))
+            }),
             ClientMessage::Call(request) if matches!(request.call, Call::GetView(_)) => {
                 self.cpu
                     .queue(Line::Chores, VIEW_US, Job::View(from, request));
@@ -254,16 +260,6 @@ fn reply(group: &mut Group, request: &Request) -> ServerMessage {
     };
     let token = request.token;
     ServerMessage::Reply(Response { token, reply })
-}
-
-fn head(probe: &Probe, seq: Seq) -> ServerMessage {
-    ServerMessage::Head(Head {
-        group: probe.group,
-        token: probe.token,
-        epoch: EPOCH,
-        seq,
-        proof: None,
-    })
 }
 
 fn forbidden() -> Problem {

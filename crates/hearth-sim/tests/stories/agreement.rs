@@ -8,9 +8,9 @@ use hearth_core::{GroupId, Hash, Seq};
 use hearth_replica::NodeId;
 use hearth_replica::consensus::{Mark, Refusal, ReplicaStatus, Report};
 use hearth_replica::machine::Command;
-use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Workload};
-use rand::SeedableRng;
+use hearth_sim::{Cluster, Edits, Outcome, Server, Settings, Summary, Workload};
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::{A, B, C, SHARD};
 
@@ -30,6 +30,14 @@ fn overlook(bytes: &Bytes) -> Bytes {
     Command::encode(command.admission.stamp, u16::MAX, true, runs)
 }
 
+/// A replica that has applied every command may yet be found to have decided the last ones wrongly.
+fn all_show_all(cluster: &Cluster<Server>) -> bool {
+    cluster.ids().into_iter().all(|id| {
+        let horizon = cluster.view(id).unwrap().horizon(SHARD);
+        horizon.is_some_and(|it| it.applied >= cluster.applied(id, SHARD))
+    })
+}
+
 struct Story {
     cluster: Cluster<Server>,
     edits: Edits,
@@ -39,13 +47,17 @@ struct Story {
 
 impl Story {
     fn new(nodes: u16, checkpoint_ms: u64) -> Self {
+        Self::seeded(nodes, checkpoint_ms, 1)
+    }
+
+    fn seeded(nodes: u16, checkpoint_ms: u64, seed: u64) -> Self {
         let mut settings = Settings::small(nodes);
         settings.shards = 1;
         settings.config.checkpoint_ms = checkpoint_ms;
         settings.config.checkpoint_bytes = usize::MAX;
-        let mut cluster = Cluster::new(settings, 1);
+        let mut cluster = Cluster::new(settings, seed);
         let mut story = Self {
-            edits: Edits::new(&mut cluster, StdRng::seed_from_u64(1)),
+            edits: Edits::new(&mut cluster, StdRng::seed_from_u64(seed)),
             cluster,
             served: BTreeMap::new(),
         };
@@ -120,12 +132,15 @@ impl Story {
     }
 
     /// Every edit gets its verdict, and every replica and view ends the same.
-    fn end(mut self) {
+    fn end(self) {
+        assert!(self.settle().snapshots > 0, "a copy was mended");
+    }
+
+    fn settle(mut self) -> Summary {
         self.cluster.wait_until("all agree", |cluster| {
             self.edits.step(cluster, false);
-            self.edits.is_done(cluster) && cluster.has_converged()
+            self.edits.is_done(cluster) && cluster.has_converged() && all_show_all(cluster)
         });
-        assert!(self.cluster.summary().snapshots > 0, "a copy was mended");
         let machine = &self.cluster.machine_of(A).unwrap().machine;
         for (&(group, seq), root) in &self.served {
             let (_, entries) = machine
@@ -137,6 +152,7 @@ impl Story {
             entries.iter().for_each(|(_, bytes)| log.push(bytes));
             assert_eq!(log.root(), *root, "what was served as of {seq} is lost");
         }
+        self.cluster.summary()
     }
 }
 
@@ -290,6 +306,205 @@ fn one_that_crashes_just_after_its_vote_gives_no_other_results_a_majority() {
     }
     story.cluster.heal();
     story.until("it goes on", |it| it.served.len() > served + 50);
+}
+
+/// Only a replica that has a checkpoint to go back to decides early.
+fn after_a_checkpoint(nodes: u16, checkpoint_ms: u64, seed: u64) -> Story {
+    let mut story = Story::seeded(nodes, checkpoint_ms, seed);
+    story.until("all have a checkpoint", |it| {
+        (it.cluster.ids().into_iter()).all(|id| it.status(id).flushed_index > 0)
+    });
+    story
+}
+
+#[test]
+fn one_round_trip_commits_a_command_and_agrees_on_it() {
+    let cluster = &mut crate::cluster(3);
+    crate::write(cluster, A);
+    cluster.wait(1_000);
+    for id in [B, C] {
+        cluster.set_lag_ms(A, id, 20);
+    }
+    let since_ms = cluster.now_ms();
+    crate::try_write(cluster, A);
+    assert!((20..40).contains(&(cluster.now_ms() - since_ms)));
+}
+
+#[test]
+fn one_that_crashes_before_it_hears_of_a_commit_is_bound_by_its_early_vote() {
+    let mut story = after_a_checkpoint(3, 8_000, 1);
+    story.cluster.kill(C);
+    story.cluster.set_lag_ms(A, B, 20);
+    story.cluster.wait(500);
+    story.read(A);
+    let served = story.served.len();
+    story.until("more is served", |it| it.served.len() > served);
+    story.cluster.isolate(A);
+    story.restart(B, Some(misdate));
+    story.restart(C, Some(misdate));
+    let known_index = story.status(B).commit_index;
+    assert!(known_index < story.cluster.applied(A, SHARD));
+    for id in [B, C] {
+        story.cluster.machine(id).unwrap().bend_after = known_index;
+    }
+    story.until("it says so", |it| it.status(B).disputed);
+    story.stands_still();
+    for id in [B, C] {
+        story.restart(id, None);
+    }
+    story.cluster.heal();
+    story.until("it goes on", |it| it.served.len() > served + 50);
+}
+
+#[test]
+fn replicas_whose_decided_commands_are_replaced_replay_the_log_and_need_no_snapshot() {
+    for (nodes, cut_off) in [(3, &[A][..]), (5, &[A, B])] {
+        let mut story = after_a_checkpoint(nodes, 3_000, 1);
+        for id in story.cluster.ids() {
+            for &other in cut_off.iter().filter(|_| !cut_off.contains(&id)) {
+                story.cluster.cut(id, other);
+                story.cluster.cut(other, id);
+            }
+        }
+        story.until("the others go on", |it| {
+            it.status(C).term > it.status(A).term
+                && it.status(C).commit_index > it.status(A).commit_index + 3
+        });
+        let shown = story
+            .cluster
+            .view(A)
+            .unwrap()
+            .horizon(SHARD)
+            .unwrap()
+            .applied;
+        story.cluster.heal();
+        story.until_it_stops_answering(A);
+        story.until("it answers again", |it| {
+            it.cluster.view(A).unwrap().route(SHARD).answers
+        });
+        assert!(
+            story
+                .cluster
+                .view(A)
+                .unwrap()
+                .horizon(SHARD)
+                .unwrap()
+                .applied
+                >= shown
+        );
+        let summary = story.settle();
+        assert_eq!(
+            (summary.rewinds, summary.snapshots),
+            (cut_off.len() as u64, 0)
+        );
+    }
+}
+
+/// The leader A is cut off over commands that it has decided, and has just heard from the next leader.
+fn as_a_deposed_leader_returns(seed: u64) -> Story {
+    let mut story = after_a_checkpoint(3, 8_000, seed);
+    story.pass(1_000);
+    // Each try that brings A no command is too short to cost it the lead.
+    loop {
+        let last_index = story.status(A).last_index;
+        story.cluster.isolate(A);
+        story.pass(40);
+        if story.status(A).last_index > last_index {
+            break;
+        }
+        story.cluster.mend_cuts();
+        story.pass(100);
+    }
+    story.until("the others go on", |it| {
+        it.status(C).term > it.status(A).term
+            && it.status(C).commit_index > it.status(A).commit_index + 3
+    });
+    story.cluster.mend_cuts();
+    story
+}
+
+/// The number of entries that A's machine lets anyone read, unless it refuses.
+fn readable_on_a(story: &Story) -> Option<Seq> {
+    let machine = &story.cluster.machine_of(A).unwrap().machine;
+    let groups = story.cluster.view(A).unwrap().catalog().groups().keys();
+    (groups.map(|it| machine.group(SHARD, *it).ok()?.head().ok())).sum()
+}
+
+#[test]
+fn a_machine_that_replays_after_a_replaced_command_shows_no_less_than_before() {
+    for seed in 1..=4 {
+        let mut story = as_a_deposed_leader_returns(seed);
+        let before = readable_on_a(&story).unwrap();
+        for _ in 0..2_000 {
+            story.pass(1);
+            let now = readable_on_a(&story);
+            assert!(
+                now.is_none_or(|it| it >= before),
+                "it showed {before} entries, and then {now:?}"
+            );
+        }
+        assert_eq!(story.settle().rewinds, 1);
+    }
+}
+
+#[test]
+fn a_replica_that_is_cut_off_again_as_it_replays_goes_on_answering_from_what_it_had_shown() {
+    for seed in 1..=4 {
+        let mut story = as_a_deposed_leader_returns(seed);
+        let before = readable_on_a(&story);
+        story.until_it_stops_answering(A);
+        story.cluster.isolate(A);
+        story.until("it answers alone", |it| {
+            it.cluster.view(A).unwrap().route(SHARD).answers
+        });
+        assert!(readable_on_a(&story) >= before);
+        story.cluster.heal();
+        assert!(story.settle().rewinds > 0);
+    }
+}
+
+/// Leaders are cut off and replicas restarted, while one replica at a time decides wrongly.
+fn change_leaders_over_decided_commands(seed: u64) -> Summary {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let nodes = [3, 5][seed as usize % 2];
+    let mut story = after_a_checkpoint(nodes, rng.random_range(300..3_000), seed);
+    let odd = NodeId(rng.random_range(1..=nodes));
+    for _ in 0..12 {
+        let leader = story
+            .cluster
+            .view(odd)
+            .unwrap()
+            .route(SHARD)
+            .leader
+            .unwrap_or(A);
+        let bend = [None, None, Some(misdate as Bend), Some(overlook)][rng.random_range(0..4)];
+        story.bend(odd, bend.or(Some(Bytes::clone)));
+        story.cluster.isolate(leader);
+        story.pass(rng.random_range(1..900));
+        story.cluster.mend_cuts();
+        story.pass(rng.random_range(1..100));
+        let id = NodeId(rng.random_range(1..=nodes));
+        story.restart(id, (id == odd).then_some(Bytes::clone));
+        story.pass(rng.random_range(1..1_500));
+    }
+    story.bend(odd, Some(Bytes::clone));
+    story.cluster.heal();
+    story.settle()
+}
+
+#[test]
+fn one_log_is_served_while_leaders_change_over_decided_commands_and_a_replica_decides_wrongly() {
+    // In seed 14 the odd replica is still wrong when the faults end. `HEARTH_SEEDS=A..B` tries others.
+    let range = std::env::var("HEARTH_SEEDS").ok();
+    let seeds = match range.as_ref().and_then(|it| it.split_once("..")) {
+        Some((first, end)) => Vec::from_iter(first.parse().unwrap()..end.parse().unwrap()),
+        None => Vec::from_iter((0..6).chain([14])),
+    };
+    let runs = Vec::from_iter(seeds.into_iter().map(|seed| {
+        std::panic::catch_unwind(|| change_leaders_over_decided_commands(seed))
+            .unwrap_or_else(|_| panic!("seed {seed} failed"))
+    }));
+    assert!(runs.iter().any(|it| it.rewinds > 0 && it.snapshots > 0));
 }
 
 #[test]

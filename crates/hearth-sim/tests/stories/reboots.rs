@@ -169,6 +169,26 @@ fn a_word_to_go_on_that_fails_vouches_for_no_machine_that_starts_later() {
 }
 
 #[test]
+fn a_word_to_go_on_that_is_repeated_covers_no_node_that_has_started_since() {
+    for later in [A, B] {
+        let cluster = &mut cluster(3);
+        leave_bare_majority(cluster);
+        let index = write(cluster, A);
+        reboot(cluster, B);
+        assert_stopped(cluster, &[A, B]);
+        let (word, starts) = (cluster.view(B).unwrap().awaited(), cluster.starts());
+        reboot(cluster, later);
+        for _ in 0..100 {
+            cluster.excuse_for(&word, &starts);
+            cluster.wait(200);
+        }
+        assert_stopped(cluster, &[A, B]);
+        cluster.go_on();
+        assert!(write(cluster, A) > index);
+    }
+}
+
+#[test]
 fn a_node_on_an_empty_folder_confirms_no_rebooted_one() {
     let cluster = &mut cluster(3);
     let index = all_holders_but_a_go_back(cluster);

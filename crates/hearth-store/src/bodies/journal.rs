@@ -115,7 +115,9 @@ impl Journal {
             self.file = Some(self.create()?);
             return self.append(records);
         };
-        let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(records.len()));
+        let size_bytes: usize = records.iter().map(|it| HEADER_BYTES + it.1.len()).sum();
+        let mut bytes = Vec::with_capacity(size_bytes.next_multiple_of(PAGE_BYTES));
+        let mut ends = Vec::with_capacity(records.len());
         for (_, content) in records {
             encode(opened.salt, content, &mut bytes);
             ends.push(bytes.len());

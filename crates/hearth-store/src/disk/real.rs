@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -45,11 +45,14 @@ impl RealDisk {
         }
     }
 
-    fn names(&self, is_wanted: impl Fn(&Path) -> bool) -> io::Result<Vec<String>> {
+    /// Those of its folders, or else of all the rest.
+    fn names(&self, of_folders: bool) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for item in fs::read_dir(&self.path)? {
             let item = item?;
-            if is_wanted(&item.path()) {
+            // The listing gives the kind, so only a link costs a call to the system.
+            let kind = item.file_type().ok().filter(|it| !it.is_symlink());
+            if kind.map_or_else(|| item.path().is_dir(), |it| it.is_dir()) == of_folders {
                 names.extend(item.file_name().into_string().ok());
             }
         }
@@ -65,11 +68,11 @@ impl Disk for RealDisk {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.names(|path| !path.is_dir())
+        self.names(false)
     }
 
     fn folders(&self) -> io::Result<Vec<String>> {
-        self.names(Path::is_dir)
+        self.names(true)
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -9,6 +9,8 @@ use crate::file::{Appender, BlockFile, Extent};
 /// A block is closed by the row that takes it past this size.
 const BLOCK_BYTES: usize = 3 << 10;
 const SUMMARY_BLOCK_BYTES: usize = 64 << 10;
+/// A bottom layer with more rows has no filter, which would take more memory than all the others'.
+const FILTERED_ROWS: u64 = 1 << 18;
 
 /// A layer that is being written.
 pub(crate) struct LayerWriter {
@@ -36,9 +38,8 @@ impl LayerWriter {
                 rows: 0,
                 leads: Vec::new(),
                 ends: Vec::new(),
-                // Most rows are in the bottom layer, and most look-ups that get there find theirs.
                 filter: match span.after {
-                    0 => Filter::default(),
+                    0 if rows > FILTERED_ROWS => Filter::default(),
                     _ => Filter::with_room(rows),
                 },
             },

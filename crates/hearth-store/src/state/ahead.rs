@@ -132,6 +132,38 @@ fn named_post(action: &Action) -> Option<EditId> {
         | Action::ClearReaction { post, .. }
         | Action::Hide { post, .. } => Some(post),
         Action::Post { parent, .. } => parent,
-        _ => None,
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::Leave { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::CloseChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Remove { .. }
+        | Action::Ban { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => None,
     }
 }

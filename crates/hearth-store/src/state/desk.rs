@@ -165,6 +165,36 @@ impl Desk<'_> {
         }
     }
 
+    /// The same for what `entry` is about to change of a page.
+    #[inline]
+    fn keep_page(&mut self, key: PageKey, entry: &Entry) -> Result<(), Error> {
+        let Some(before) = self.group.hidden.back_mut() else {
+            return Ok(());
+        };
+        match (key, entry.marked()) {
+            (PageKey::Timeline(..), _) if before.timelines.contains(&key) => {}
+            (PageKey::Timeline(..), _) => before.timelines.push(key),
+            (PageKey::Marks(..), Some(at)) if before.marks.contains_key(&at) => {}
+            (PageKey::Marks(..), Some(at)) => {
+                let mark = self.held(key)?.0.page().mark(at).cloned();
+                self.keep(|it| &mut it.marks, at, mark.map(Box::new));
+            }
+            _ if before.pages.contains_key(&key) => {}
+            _ => {
+                let page = self.held(key)?.0.share();
+                self.keep(|it| &mut it.pages, key, page);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the verdict that was last put into the open sheaf, if any was, to the hidden command's.
+    fn hide_verdict(&mut self) {
+        if let Some(before) = self.group.hidden.back_mut() {
+            before.verdicts.end = self.group.verdicts.open().len();
+        }
+    }
+
     /// A page, and the list of those that have changed.
     #[inline]
     fn held(&mut self, key: PageKey) -> Result<(&mut Held, &mut Vec<PageKey>), Error> {
@@ -266,19 +296,13 @@ impl Ledger for Desk<'_> {
     }
 
     #[inline]
-    fn page_mut(&mut self, key: PageKey) -> Result<&mut Page, Error> {
+    fn apply(&mut self, key: PageKey, entry: &Entry) -> Result<(), Error> {
         self.group.young_bytes += match key {
             PageKey::Count(_) => 0,
             PageKey::Timeline(..) => size_of::<Wrapper>(),
             _ => CHANGE_BYTES,
         };
-        let is_kept = |it: &Before| it.pages.contains_key(&key);
-        if let PageKey::Timeline(..) = key {
-            self.keep(|it| &mut it.timelines, key, ());
-        } else if !self.group.hidden.back().is_none_or(is_kept) {
-            let page = self.held(key)?.0.share();
-            self.keep(|it| &mut it.pages, key, page);
-        }
+        self.keep_page(key, entry)?;
         let (held, dirty_pages) = self.held(key)?;
         if let Held::Shared(_) = held {
             *held = Held::Changed(held.take());
@@ -287,7 +311,8 @@ impl Ledger for Desk<'_> {
         let Held::Changed(page) = held else {
             unreachable!("it was just made so")
         };
-        Ok(page)
+        page.apply(key, entry);
+        Ok(())
     }
 
     fn append(&mut self, entry: Entry) {
@@ -296,14 +321,18 @@ impl Ledger for Desk<'_> {
     }
 
     fn put_decided(&mut self, id: EditId, decided: Decided) {
-        self.keep(|it| &mut it.verdicts, id, None);
         self.group.verdicts.push(id, decided);
+        self.hide_verdict();
     }
 
     fn overrule(&mut self, id: EditId, decided: Decided) {
-        self.keep(|it| &mut it.verdicts, id, self.group.decided(&id));
+        let place = self.group.verdicts.place_of(&id);
+        let is_own = (self.group.hidden.back()).is_some_and(|it| it.has_added(place));
+        let seen = self.group.decided(&id).filter(|_| !is_own);
+        self.keep(|it| &mut it.overruled, id, seen);
         self.group.recalled.remove(&id);
         self.group.verdicts.overrule(id, decided);
+        self.hide_verdict();
     }
 
     fn put_memo(&mut self, key: MemoKey, row: Blob) {
@@ -332,7 +361,7 @@ impl Ledger for Desk<'_> {
     }
 }
 
-fn memo_bytes(row: &Option<Blob>) -> usize {
+pub(super) fn memo_bytes(row: &Option<Blob>) -> usize {
     Cache::<MemoKey, Option<Blob>>::ROW_BYTES + row.as_ref().map_or(0, |_| MEMO_HEAP_BYTES)
 }
 

@@ -7,15 +7,21 @@ use std::sync::Arc;
 use hearth_core::{Entry, GroupId};
 
 use super::space::Space;
+use super::veil::Seen;
 use super::{Shard, keys};
 use crate::Error;
 use crate::layers::Key;
 
 impl Shard {
-    /// Every group that has an entry here, flushed or not.
+    /// Every group that has a committed entry here, flushed or not.
     pub fn groups(&self) -> Result<Vec<GroupId>, Error> {
         // A group leaves memory only once it is flushed, so memory is read first.
-        let mut groups = BTreeSet::from_iter(self.live.lock().groups.keys().copied());
+        let live = self.live.lock();
+        let sees_up_to = live.veil.committed;
+        let held =
+            (live.groups.iter()).filter(|(_, group)| Seen { group, sees_up_to }.log().seq() > 0);
+        let mut groups = BTreeSet::from_iter(held.map(|(id, _)| *id));
+        drop(live);
         let first = keys::group(&GroupId([0; _]));
         let end = Key::of(&[&keys::group(&GroupId([u8::MAX; _])), &[0]]);
         let note = |key: &[u8], _: &[u8]| {

@@ -20,12 +20,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
-use hearth_core::rules::{Barred, Decided, Made, Memo};
+use hearth_core::rules::{Barred, Decided, Memo};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PostAt, PublicKey, Seq,
-    Standing,
+    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PublicKey, Seq, Standing,
 };
 
 use super::proven::asked_for;
@@ -57,17 +55,6 @@ pub struct HeadPages {
     pub pages: Vec<(PageKey, Arc<Page>)>,
 }
 
-/// A post as it is now.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Post {
-    /// Where it is.
-    pub at: PostAt,
-    /// How it was admitted.
-    pub wrapper: Wrapper,
-    /// What has happened to it since.
-    pub mark: Option<Mark>,
-}
-
 impl Shard {
     /// A reader of one of this shard's groups.
     pub fn group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
@@ -78,7 +65,7 @@ impl Shard {
         reader.check_agreed().map(|()| reader)
     }
 
-    /// The same, but it sees hidden commands too. Nothing that it reads may be told to a client.
+    /// The same, but it sees the hidden commands that are committed. Nothing that it reads may be told to a client.
     pub fn unagreed_group(self: &Arc<Self>, id: GroupId) -> Result<GroupReader, Error> {
         self.space.check()?;
         if self.space.stops.has(&id) {
@@ -148,40 +135,6 @@ impl GroupReader {
         self.rows(ids, held, |stored, id| {
             stored.map_or(Ok(None), |stored| stored.decided(id))
         })
-    }
-
-    /// Posts by id, and a number that they are as of. A post newer than the call may be missing.
-    #[expect(
-        clippy::indexing_slicing,
-        reason = "the places come from the same list"
-    )]
-    pub fn posts(&self, ids: &[EditId]) -> Result<(Seq, Vec<Option<Post>>), Error> {
-        let place = |decided| match decided {
-            Some(Decided::Saved {
-                made: Made::Post(at, _),
-                ..
-            }) => Some(at),
-            _ => None,
-        };
-        let places: Vec<_> = self.decided(ids)?.1.into_iter().map(place).collect();
-        let keys = places
-            .iter()
-            .flatten()
-            .flat_map(|&at| [PageKey::timeline(at), PageKey::marks(at)]);
-        let mut keys: Vec<_> = keys.collect();
-        keys.sort_unstable_by_key(|key| key.path());
-        keys.dedup();
-        let (seq, pages) = self.pages(&keys)?;
-        let page = |key: PageKey| &pages[keys.partition_point(|other| other.path() < key.path())];
-        let post = |at| {
-            let wrapper = page(PageKey::timeline(at)).wrapper(at)?.clone();
-            let mark = page(PageKey::marks(at)).mark(at).cloned();
-            Some(Post { at, wrapper, mark })
-        };
-        Ok((
-            seq,
-            places.into_iter().map(|at| at.and_then(post)).collect(),
-        ))
     }
 
     /// Someone's number, if they ever joined or were banned.
@@ -262,7 +215,15 @@ impl GroupReader {
     )]
     pub fn memo<M: Memo>(&self, name: &M) -> Result<Option<M::Value>, Error> {
         let held = |group: Seen, key: &_| group.memo(key);
-        let load = |stored: Option<&Stored>, key: &_| stored.map_or(Ok(None), |it| it.memo(*key));
+        let flushes = self.shard.live.lock().flushes;
+        let load = |stored: Option<&Stored>, key: &_| {
+            let row = stored.map_or(Ok(None), |it| it.memo(*key))?;
+            // Most do not exist, and some of those are asked for with every command.
+            if stored.is_some() && row.is_none() {
+                self.shard.note_no_memo((self.id, *key), flushes);
+            }
+            Ok(row)
+        };
         let (_, rows) = self.rows(&[name.key()], held, load)?;
         Ok(rows[0].as_ref().map(|row| M::decode(row)))
     }
@@ -378,7 +339,7 @@ impl GroupReader {
 
     /// Calls `copy` under the lock if the group is in memory, and then `finish` if the group
     /// exists: with the head, and the copy or else the stored row.
-    fn read<H, T>(
+    pub(super) fn read<H, T>(
         &self,
         copy: impl FnOnce(Seen) -> H,
         finish: impl FnOnce(&Stored, Seq, Result<H, GroupRow>) -> Result<T, Error>,
@@ -388,8 +349,12 @@ impl GroupReader {
             let live = self.shard.live.lock();
             space.check()?;
             let group = live.groups.get(&self.id);
-            let sees_hidden = self.sees_hidden;
-            let seen = group.map(|group| Seen { group, sees_hidden });
+            let sees_up_to = if self.sees_hidden {
+                live.veil.committed
+            } else {
+                0
+            };
+            let seen = group.map(|group| Seen { group, sees_up_to });
             let held = seen.map(|it| (it.group.number, it.log().seq(), Ok(copy(it))));
             let rows = space.rows();
             drop(live);

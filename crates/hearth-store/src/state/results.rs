@@ -3,7 +3,9 @@
 //! Beside the answers and entries, it covers the new value of every row that the [veil](super::veil)
 //! hides. So whatever a reader will see of a command, a majority has computed the same.
 
-use hearth_core::{GroupId, Hash, Page};
+use foldhash::HashSet;
+use hearth_core::rules::Decided;
+use hearth_core::{EditId, GroupId, Hash, Page, PageKey};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::digest::ROWS_SINCE_RULES;
@@ -11,6 +13,9 @@ use super::group::Group;
 use super::veil::Before;
 use super::{Shard, verdicts};
 use crate::codec::encode_into;
+
+/// Under earlier rules the sum covers every mark of a changed page, takes pages in their own encoding, and puts all results through SHA-256.
+const SHORT_SINCE_RULES: u16 = 7;
 
 impl Shard {
     /// A hash of the results of all commands so far. It is stored with each checkpoint.
@@ -32,8 +37,11 @@ impl Shard {
                 .take_while(|it| Some(it.0) == command)
                 .map(|it| it.1),
         );
+        let mut sum = RowSum {
+            is_short: live.progress.rules >= SHORT_SINCE_RULES,
+            ..RowSum::default()
+        };
         drop(live);
-        let mut sum = RowSum::default();
         for id in groups {
             if let Some(group) = self.live.lock().groups.get(&id)
                 && let Some(before) = group.hidden.back()
@@ -42,7 +50,12 @@ impl Shard {
             }
         }
         let mut all = self.space.results.lock();
-        *all = Hash::of(&[&[&all.0[..], &sum.sum.to_le_bytes()], results].concat());
+        *all = if sum.is_short {
+            let rest = (results.iter()).fold(0_u128, |sum, it| sum.rotate_left(1) ^ xxh3_128(it));
+            Hash::of(&[&all.0, &sum.sum.to_le_bytes(), &rest.to_le_bytes()])
+        } else {
+            Hash::of(&[&[&all.0[..], &sum.sum.to_le_bytes()], results].concat())
+        };
     }
 }
 
@@ -51,6 +64,7 @@ impl Shard {
 struct RowSum {
     sum: u128,
     row: Vec<u8>,
+    is_short: bool,
 }
 
 impl RowSum {
@@ -61,18 +75,23 @@ impl RowSum {
             log,
             pages,
             timelines,
+            marks,
             verdicts,
+            overruled,
             members,
             tombstones,
             memos,
         } = before;
+        let is_short = self.is_short;
+        let whole = marks.keys().filter(|_| !is_short);
+        let whole = HashSet::from_iter(whole.map(|at| PageKey::marks(*at)));
         let mut add = |write: &dyn Fn(&mut Vec<u8>)| {
             self.row.clear();
             self.row.extend(id.0);
             write(&mut self.row);
             self.sum = self.sum.wrapping_add(xxh3_128(&self.row));
         };
-        for key in pages.keys().chain(timelines.keys()) {
+        for key in pages.keys().chain(timelines).chain(&whole) {
             add(&|row| {
                 encode_into(row, key);
                 match group.pages.peek(key).map(|it| it.page()) {
@@ -82,16 +101,29 @@ impl RowSum {
                         row.extend((posts.len() as u32).to_le_bytes());
                         added.for_each(|it| encode_into(row, it));
                     }
+                    Some(page) if is_short && write_plainly(row, page).is_ok() => {}
                     Some(page) => page.encode_into(row),
                     None => {}
                 }
             });
         }
-        for edit in verdicts.keys() {
+        for at in marks.keys().take_while(|_| whole.is_empty()) {
+            let page = group.pages.peek(&PageKey::marks(*at));
+            add(&|row| encode_into(row, &(at, page.and_then(|it| it.page().mark(*at)))));
+        }
+        let mut add_verdict = |edit: &EditId, decided: Option<&Decided>| {
             add(&|row| {
                 row.extend(edit.0);
-                group.decided(edit).inspect(|it| verdicts::put(row, it));
+                decided.inspect(|it| verdicts::put(row, it));
             });
+        };
+        for (edit, decided) in group.verdicts.open().rows(verdicts.clone()) {
+            add_verdict(edit, Some(decided));
+        }
+        for edit in overruled.keys() {
+            if !before.has_added(group.verdicts.place_of(edit)) {
+                add_verdict(edit, group.decided(edit).as_ref());
+            }
         }
         for did in members.keys() {
             let member = group.authors.peek(did).map(|it| it.row.author.member);
@@ -104,6 +136,22 @@ impl RowSum {
             add(&|row| encode_into(row, &(key.0, group.memos.peek(key))));
         }
     }
+}
+
+/// Several times as quick as a page's own encoding, which sorts every map's keys.
+fn write_plainly(row: &mut Vec<u8>, page: &Page) -> postcard::Result<()> {
+    match page {
+        Page::Core(core) => postcard::to_io(core, row),
+        Page::Members(rows) => postcard::to_io(rows, row),
+        Page::Count(posts) => postcard::to_io(posts, row),
+        Page::Timeline(rows) => postcard::to_io(rows, row),
+        Page::Marks(rows) => postcard::to_io(rows, row),
+        Page::Reactors(rows) => postcard::to_io(rows, row),
+        Page::Names(rows) => postcard::to_io(rows, row),
+        Page::Audit(rows) => postcard::to_io(rows, row),
+        Page::AuditIndex(rows) => postcard::to_io(rows, row),
+    }
+    .map(drop)
 }
 
 #[cfg(test)]

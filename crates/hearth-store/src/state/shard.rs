@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
-use hearth_core::rules::{self, Terms, seal};
+use hearth_core::rules::{self, MemoKey, Terms, seal};
 use hearth_core::{Answer, GroupId, OpenRun};
 use parking_lot::Mutex;
 
-use super::desk::Desk;
+use super::desk::{self, Desk};
 use super::digest;
 use super::flush::Flush;
 use super::group::Group;
@@ -151,6 +151,21 @@ impl Shard {
         })
     }
 
+    /// Remembers that a memo was not among the rows that were taken after `flushes` were stored. One that has been
+    /// written since is still in memory, unless a later flush is stored.
+    pub(super) fn note_no_memo(&self, (id, key): (GroupId, MemoKey), flushes: u64) {
+        let live = &mut *self.live.lock();
+        if live.flushes == flushes
+            && let Some(group) = live.groups.get_mut(&id)
+            && group.memos.peek(&key).is_none()
+        {
+            let grown_bytes = desk::memo_bytes(&None);
+            group.memos.insert(key, None);
+            group.young_bytes += grown_bytes;
+            (self.space.commons.young_bytes).fetch_add(grown_bytes as isize, Relaxed);
+        }
+    }
+
     /// Forgets what is flushed and has not been used since the call before. Returns the size of
     /// what is still young, because it waits for a flush.
     pub(super) fn age(&self) -> usize {
@@ -212,9 +227,11 @@ impl Live {
             && group.hidden.back().is_none_or(|it| it.command != command)
         {
             self.veil.touched.push_back((command, run.group));
+            let verdicts = group.verdicts.open().len();
             group.hidden.push_back(Before {
                 command,
                 log: group.log.clone(),
+                verdicts: verdicts..verdicts,
                 ..Before::default()
             });
         }

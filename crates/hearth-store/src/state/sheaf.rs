@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Weak};
 
 use foldhash::fast::RandomState;
@@ -37,6 +37,11 @@ impl Sheaf {
 
     pub(super) fn len(&self) -> usize {
         self.index.len()
+    }
+
+    /// The verdicts at some places, which are in the order of their coming.
+    pub(super) fn rows(&self, places: Range<usize>) -> impl Iterator<Item = &Row> {
+        places.map(|place| &self.chunks[place / CHUNK_ROWS][place % CHUNK_ROWS])
     }
 
     /// The verdicts in order of id.
@@ -108,6 +113,17 @@ impl Sheaves {
             let mut closed = self.closed.iter().filter(|it| it.0.contains(&time_us));
             closed.find_map(|(_, sheaf)| sheaf.upgrade()?.get(id, hash))
         })
+    }
+
+    /// The verdicts since the last checkpoint.
+    pub(super) fn open(&self) -> &Sheaf {
+        &self.open
+    }
+
+    /// The place of an edit's verdict among those.
+    pub(super) fn place_of(&self, id: &EditId) -> Option<usize> {
+        let (chunk, row) = self.open.find(id, self.hash(id))?;
+        Some(chunk * CHUNK_ROWS + row)
     }
 
     /// Whether an edit is older than the last checkpoint's newest, if there has been one.

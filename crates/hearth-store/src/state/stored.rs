@@ -6,6 +6,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hearth_core::page::PAGE_ROWS;
 use hearth_core::proof::state::{Nodes, Place};
 use hearth_core::rules::{Barred, Decided, MemoKey, Tombstone};
 use hearth_core::{Blob, Did, EditId, Hash, Page, PageKey, Seq};
@@ -124,6 +125,11 @@ impl<'a> Stored<'a> {
         let page = Arc::new(self.read_timeline(key, seqs)?);
         cache.insert(name, page.clone());
         Ok(page)
+    }
+
+    /// A full timeline page, if that has been made lately.
+    pub(super) fn cached_timeline(&self, key: PageKey) -> Option<Arc<Page>> {
+        (self.space.commons.timelines).get(&(self.keys, key, PAGE_ROWS as usize))
     }
 
     /// Fails unless a timeline page can be made from the files, whatever the cache has.

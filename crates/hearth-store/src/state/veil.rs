@@ -4,16 +4,19 @@
 //! Readers look there before they look at the group, and so never wait.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, MemoKey};
-use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey};
+use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt};
 
 use super::Shard;
 use super::digest::ROWS_SINCE_RULES;
 use super::group::Group;
+use super::lost_pages::is_blank;
 use super::shard::Live;
 
 /// Which of a shard's commands are hidden, by their indexes in its log.
@@ -23,6 +26,8 @@ pub(super) struct Veil {
     pub(super) command: Option<u64>,
     /// Each hidden command, once with each group that it has touched.
     pub(super) touched: VecDeque<(u64, GroupId)>,
+    /// The commands after this one may yet be replaced, so no reader sees them.
+    pub(super) committed: u64,
     agreed: u64,
     /// Up to here the state cannot be seen as it was, so nothing is read until this is agreed.
     unchecked: u64,
@@ -39,11 +44,14 @@ impl Veil {
 pub(super) struct Before {
     pub(super) command: u64,
     pub(super) log: LogTree,
-    /// Timelines are left out, since they only grow and their rows are numbered.
+    /// All pages but timelines and marks, which are large and change in nearly every command.
     pub(super) pages: HashMap<PageKey, Arc<Page>>,
-    /// The timelines that it has added to.
-    pub(super) timelines: HashMap<PageKey, ()>,
-    pub(super) verdicts: HashMap<EditId, Option<Decided>>,
+    /// The timelines that it has added to. They only grow, and their rows are numbered.
+    pub(super) timelines: Vec<PageKey>,
+    pub(super) marks: HashMap<PostAt, Option<Box<Mark>>>,
+    /// The places in the open sheaf of the verdicts that it has added.
+    pub(super) verdicts: Range<usize>,
+    pub(super) overruled: HashMap<EditId, Option<Decided>>,
     pub(super) members: HashMap<Did, Option<MemberNo>>,
     /// Whether memory had each tombstone.
     pub(super) tombstones: HashMap<(Did, Barred), bool>,
@@ -51,18 +59,27 @@ pub(super) struct Before {
     pub(super) memos: HashMap<MemoKey, Option<Option<Blob>>>,
 }
 
+impl Before {
+    pub(super) fn has_added(&self, verdict: Option<usize>) -> bool {
+        verdict.is_some_and(|place| self.verdicts.contains(&place))
+    }
+}
+
 /// What a reader may see of a group's memory. Whatever it lacks is as the newest flush has it.
 #[derive(Clone, Copy)]
 pub(super) struct Seen<'a> {
     pub(super) group: &'a Group,
-    pub(super) sees_hidden: bool,
+    /// The hidden commands up to this one are seen all the same.
+    pub(super) sees_up_to: u64,
 }
 
 impl<'a> Seen<'a> {
     /// What the first hidden command that overwrote something has kept of it.
-    fn kept<T>(self, of: impl Fn(&'a Before) -> Option<T>) -> Option<T> {
+    fn kept<T>(self, of: impl FnMut(&'a Before) -> Option<T>) -> Option<T> {
         let hidden = self.group.hidden.iter();
-        hidden.take_while(|_| !self.sees_hidden).find_map(of)
+        hidden
+            .skip_while(|it| it.command <= self.sees_up_to)
+            .find_map(of)
     }
 
     pub(super) fn log(self) -> &'a LogTree {
@@ -78,7 +95,44 @@ impl<'a> Seen<'a> {
         {
             rows.retain(|it| it.seq <= head);
         }
+        if let PageKey::Marks(..) = key {
+            self.take_back_marks(*key, &mut page);
+        }
         Some(page)
+    }
+
+    /// Gives each mark of a page what the first hidden command that changed it has kept.
+    fn take_back_marks(self, key: PageKey, page: &mut Arc<Page>) {
+        let mut kept = Vec::new();
+        self.kept(|it| {
+            kept.extend(
+                it.marks
+                    .iter()
+                    .filter(|(at, _)| PageKey::marks(**at) == key),
+            );
+            None::<()>
+        });
+        if !kept.is_empty()
+            && let Page::Marks(rows) = Arc::make_mut(page)
+        {
+            for (at, mark) in kept.into_iter().rev() {
+                let start = rows.partition_point(|it| it.index < at.index);
+                let end = rows.partition_point(|it| it.index <= at.index);
+                rows.splice(start..end, mark.as_deref().cloned());
+            }
+        }
+    }
+
+    /// The wrapper of a post that is known to be shown.
+    pub(super) fn wrapper(self, at: PostAt) -> Option<Wrapper> {
+        let page = self.group.pages.peek(&PageKey::timeline(at))?.page();
+        page.wrapper(at).filter(|_| !is_blank(page)).cloned()
+    }
+
+    pub(super) fn mark(self, at: PostAt) -> Option<Option<Mark>> {
+        let kept = self.kept(|it| Some(it.marks.get(&at)?.as_deref()));
+        let held = || Some(self.group.pages.peek(&PageKey::marks(at))?.page().mark(at));
+        kept.or_else(held).map(|it| it.cloned())
     }
 
     /// The core, which is not copied.
@@ -88,7 +142,10 @@ impl<'a> Seen<'a> {
     }
 
     pub(super) fn decided(self, id: &EditId) -> Option<Decided> {
-        let kept = self.kept(|it| it.verdicts.get(id).copied());
+        let place = self.group.verdicts.place_of(id);
+        let kept = self.kept(|it| {
+            (it.overruled.get(id).copied()).or_else(|| it.has_added(place).then_some(None))
+        });
         kept.unwrap_or_else(|| self.group.decided(id))
     }
 
@@ -115,9 +172,28 @@ impl Shard {
         live.veil.unchecked = live.head.index;
     }
 
+    /// Keeps it closed until it shows as much as `old` did, so that no reader sees the state go back.
+    pub fn hide_until_level_with(&self, old: &Self) {
+        let shown = old.live.lock().veil.agreed;
+        let veil = &mut self.live.lock().veil;
+        veil.unchecked = veil.unchecked.max(shown);
+    }
+
     /// Hides the runs that are admitted from now on, as those of the command at `index`.
     pub fn hide_command(&self, index: u64) {
+        let veil = &mut self.live.lock().veil;
+        (veil.command, veil.committed) = (Some(index), veil.committed.max(index));
+    }
+
+    /// The same for one that is not yet committed, which even [unagreed](Self::unagreed_group) readers do not see.
+    pub fn hide_early_command(&self, index: u64) {
         self.live.lock().veil.command = Some(index);
+    }
+
+    /// The commands up to `index` are committed.
+    pub fn note_committed(&self, index: u64) {
+        let veil = &mut self.live.lock().veil;
+        veil.committed = veil.committed.max(index);
     }
 
     /// Stops hiding the commands up to `index`. Unless they are agreed, nothing can be read until

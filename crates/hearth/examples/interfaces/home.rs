@@ -5,7 +5,8 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::{Did, Profile};
-use hearth_home::api::{Change, Client, EditState, GetStatus, ListMembers, Members, Read};
+use hearth_home::Client;
+use hearth_home::api::{Change, EditState, GetStatus, ListMembers, Members, Read};
 use hearth_home::api::{RetractAll, Settle, Status, Timeline, Write};
 
 use crate::{Interface, PAGE_POSTS, Place};

@@ -17,7 +17,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::plan::{Plan, Ports};
 use self::processes::Processes;
 use self::sample::Sample;
-use crate::output;
+use crate::output::{self, quoted};
+use crate::process::stop_signal;
 
 /// What `hearth dev` takes.
 #[derive(Args)]
@@ -48,7 +49,7 @@ fn claim(folder: &Path) -> Result<(PathBuf, File)> {
 }
 
 async fn supervise(folder: &Path, as_typed: &Path) -> Result<()> {
-    let stop = stop_signal()?;
+    let stop = stop_or_hangup()?;
     let mut ports = Ports::default();
     let plan = Plan::make(folder, &mut ports)?;
     let mut processes = Processes::new(folder);
@@ -78,14 +79,13 @@ async fn serve(plan: Plan, processes: &mut Processes, as_typed: &Path) -> Result
     }
 }
 
-fn stop_signal() -> Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+/// Closing the terminal stops a trial too.
+fn stop_or_hangup() -> Result<impl Future<Output = ()>> {
+    let stop = stop_signal()?;
     let mut hangup = signal(SignalKind::hangup())?;
     Ok(async move {
         tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+            () = stop => {}
             _ = hangup.recv() => {}
         }
     })
@@ -131,16 +131,4 @@ Ctrl-C stops them all, and keeps the data."
     // A script may stop listening after the first line, and still want the servers.
     let _ = text.lines().try_for_each(output::line);
     Ok(())
-}
-
-/// A path as one word for a shell.
-fn quoted(path: &Path) -> String {
-    let path = path.to_string_lossy();
-    if path
-        .chars()
-        .all(|letter| letter.is_alphanumeric() || "/._-".contains(letter))
-    {
-        return path.into();
-    }
-    format!("'{}'", path.replace('\'', r"'\''"))
 }

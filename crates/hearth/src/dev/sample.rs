@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hearth_core::Profile;
+use hearth_home::Client;
 use hearth_home::api::{
-    Change, Client, EditState, GetStatus, ListOutbox, MakeWebLink, SetSignUps, Settle, Status,
-    Write,
+    Change, EditState, GetStatus, ListOutbox, MakeWebLink, SetSignUps, Settle, Status, Write,
 };
 use hearth_server::ops::admin::AdminArgs;
 use serde::de::IgnoredAny;

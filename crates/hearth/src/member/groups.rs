@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use hearth_core::page::Waiver;
 use hearth_core::wire::call;
 use hearth_core::{Did, Profile};
 use hearth_home::api::{
@@ -103,15 +102,7 @@ pub(crate) enum Group {
     },
     /// Make another member the owner
     HandOver { group: String, member: Did },
-    /// Reopen a sealed group on a host of release 0.2.0. On a later one, only the operator can
-    #[command(hide = true)]
-    Unseal {
-        group: String,
-        /// Stop waiting for a member or a closing, by the name that `group show` gives. That may show posts to someone who was shut out
-        #[arg(long, value_name = "NAME")]
-        waive: Vec<Waiver>,
-    },
-    /// Show a sealed group that you own or moderate that this is no stolen device. It asks for your recovery phrase
+    /// After the host has lost data, show your groups that this is no stolen device. It asks for your recovery phrase
     Confirm { group: String },
     /// Stop following a group that you never joined
     Forget { group: String },
@@ -203,7 +194,6 @@ impl Group {
                 },
             ),
             Self::HandOver { group, member } => session.write(group, Change::HandOver { member }),
-            Self::Unseal { group, waive } => session.write(group, Change::EndSeal { waive }),
             Self::Confirm { group } => {
                 let phrase = phrase_if_needed(session)?;
                 session.show(

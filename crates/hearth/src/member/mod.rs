@@ -1,6 +1,7 @@
 //! The commands that a member gives their personal server.
 
 mod attachments;
+pub(crate) mod backups;
 mod channels;
 mod groups;
 mod identity;
@@ -13,6 +14,7 @@ mod posts;
 mod reading;
 mod recovery;
 mod roles;
+mod search;
 mod sign_ups;
 mod tokens;
 mod web;
@@ -24,7 +26,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use hearth_home::api::{AsOf, Client};
+use hearth_home::Client;
+use hearth_home::api::AsOf;
 use serde::Serialize;
 
 use crate::output;
@@ -86,6 +89,8 @@ pub(crate) enum Command {
     #[command(flatten)]
     Reading(reading::Command),
     #[command(flatten)]
+    Search(search::Command),
+    #[command(flatten)]
     Moderation(moderation::Command),
     /// Define roles, and give them to members
     #[command(subcommand)]
@@ -123,6 +128,7 @@ impl Command {
             Self::Channel(command) => command.run(session),
             Self::Posts(command) => command.run(session),
             Self::Reading(command) => command.run(session),
+            Self::Search(command) => command.run(session),
             Self::Moderation(command) => command.run(session),
             Self::Role(command) => command.run(session),
             Self::Outbox(command) => command.run(session),

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Subcommand;
 use hearth_core::{EditId, Reason};
+use hearth_home::Client;
 use hearth_home::Error;
 use hearth_home::api::{
-    Change, Client, EditState, ListOutbox, Outbox, OwedTexts, PAGE_ITEMS, PayTexts, Resend, Settle,
+    Change, EditState, ListOutbox, Outbox, OwedTexts, PAGE_ITEMS, PayTexts, Resend, Settle,
     ShowGroup, Status, Write, Written,
 };
 use serde::Serialize;

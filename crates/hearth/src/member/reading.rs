@@ -165,7 +165,7 @@ fn show_timeline(timeline: &Timeline) -> io::Result<()> {
     })
 }
 
-fn show_post(post: &Post) -> io::Result<()> {
+pub(super) fn show_post(post: &Post) -> io::Result<()> {
     let mut heading = format!("[{}] {}", post.index, output::time(post.time));
     if let Some(parent) = post.parent {
         heading += &format!(", answering [{parent}]");

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use hearth_home::api::{ListSignUps, RemoveSignUp, SetSignUps};
+use hearth_home::api::{LimitSignUps, ListSignUps, RemoveSignUp, SetSignUps};
 
 use super::Session;
 use crate::output;
@@ -35,6 +35,8 @@ pub(crate) enum Command {
         #[arg(long)]
         erase_records: bool,
     },
+    /// Set how many may sign up in any hour, in all groups together. It is 300 at first
+    Limit { hourly: u32 },
     /// List the groups, and how many have signed up for each
     List,
 }
@@ -66,6 +68,7 @@ impl Command {
                 );
                 session.home.call(&RemoveSignUp { member: name })
             }
+            Self::Limit { hourly } => session.home.call(&LimitSignUps { hourly }),
             Self::List => session.home.call(&ListSignUps {}),
         };
         session.show(&all?, |all| {
@@ -81,7 +84,8 @@ impl Command {
                         false => "",
                     }
                 ))
-            })
+            })?;
+            output::line(format!("-- at most {} sign-ups an hour", all.hourly))
         })
     }
 }

@@ -125,6 +125,10 @@ fn a_peer_brings_the_new_epoch_with_its_verdicts_and_news_and_takes_texts_again(
     dev.until_noticed("home-a");
     carrier.post(group, "news");
 
+    // The host cannot tell a device that it has not heard from since the loss from a stolen one.
+    author.ok(&["peer", "sync"]);
+    assert_eq!(author.stale_texts(group), ["old"]);
+    dev.waive_devices(group, &author);
     author.ok(&["peer", "sync"]);
     let edits = [
         author.queue(&["post", group, "general", "mine"]),
@@ -155,6 +159,7 @@ fn a_peer_gets_no_text_while_a_closing_that_its_author_knows_of_is_lost() {
     dev.restart("carrier");
     dev.until_noticed("carrier");
     dev.waive_seal(group);
+    dev.waive_devices(group, &author);
     carrier.post(group, "news");
 
     let post = author.queue(&["post", group, "general", "between us"]);

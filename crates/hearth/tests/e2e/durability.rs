@@ -184,7 +184,7 @@ fn one_personal_server_hosts_5000_members() {
     let names: Vec<_> = (0..MEMBERS)
         .map(|number| format!("member-{number}"))
         .collect();
-    let each = |act: &(dyn Fn(hearth_home::api::Client, &str) + Sync)| {
+    let each = |act: &(dyn Fn(hearth_home::Client, &str) + Sync)| {
         thread::scope(|scope| {
             for names in names.chunks(MEMBERS / 20) {
                 let api = b.api();

@@ -170,20 +170,12 @@ fn a_witness_that_runs_through_a_loss_brings_the_retraction_back() {
     dev.until_erased("", TEXT);
 }
 
-/// Leaves `report` out of a reply, as a host of 56c5a26 does.
-fn know_no_seals(frame: &mut [u8]) {
-    crate::upgrading::greet_without_rules(frame);
-    if let Some(at) = memchr::memmem::find(frame, b"\x66report") {
-        frame[at + 6] = b'x';
-    }
-}
-
 #[test]
-fn a_witness_leaves_a_host_that_has_no_seals_and_brings_the_retraction_once_it_is_upgraded() {
+fn a_witness_leaves_an_older_host_and_brings_the_retraction_once_it_is_upgraded() {
     let (mut dev, ref group, _) = after_a_lost_retraction();
     let config = dev.dir().join("restored/node-1/config.toml");
     let host = hearth_server::Config::load(&config).unwrap().listen;
-    let old = Tap::changing(host, know_no_seals);
+    let old = Tap::changing(host, crate::upgrading::greet_without_rules);
     dev.restart_offline("home-b");
     dev.reroute("home-b", old.address);
     crate::upgrading::until_upgrade_is_asked_for(&dev.members().1);
@@ -336,7 +328,7 @@ fn it_is_shown_once_nobody_waits_for_them_and_until_a_witness_is_back() {
 }
 
 #[test]
-fn an_owner_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs() {
+fn the_host_hides_a_post_whose_witnessed_retraction_could_be_a_thiefs() {
     let (mut dev, ref group) = lose_a_revoked_devices_retraction("stolen", miss_a_replacement);
     let newcomer = dev.add_home("newcomer");
     eventually("it is hidden", || newcomer.texts(group) == ["(hidden)"]);

@@ -126,7 +126,7 @@ fn a_private_post_is_withheld_until_the_edit_that_made_it_private_is_back() {
     eventually("the members read it", || {
         owner.texts(group) == ["between us"]
     });
-    assert_eq!(member.edit(&post)["why"], Value::Null);
+    eventually("its author is told", || member.edit(&post)["why"].is_null());
     eventually("the stranger is shut out", || {
         stranger.run(&["read", group]).code == 1
     });
@@ -139,12 +139,16 @@ fn a_carrier_takes_no_text_from_an_author_who_has_yet_to_hear_of_the_loss() {
     let mut dev = Dev::start();
     let (owner, carrier) = dev.members();
     let group = &owner.found_with(&[&carrier]);
+    carrier.fresh(&["members", group]);
     dev.back_up_host();
+    // It misses the change, so nobody keeps the restored group from being public.
+    dev.kill("home-b");
     owner.ok(&["group", "set", group, "--public", "false"]);
     owner.fresh(&["members", group]);
     dev.go_offline("home-a");
     owner.queue(&["post", group, "general", "between us"]);
     dev.lose_all_since_the_backup();
+    dev.restart("home-b");
     dev.until_noticed("home-b");
     carrier.fresh(&["members", group]);
     assert_eq!(owner.add_peer(&carrier)["given"], 1);
@@ -216,6 +220,7 @@ fn an_idle_server_behind_a_relay_hears_of_the_epoch_and_its_rejection_stands() {
     dev.restart_offline("carrier");
     dev.go_online("carrier");
     eventually("nothing is left to carry", || carrier.carrying() == 0);
+    dev.reopen(group);
     assert_eq!(carrier.texts(group), ["(retracted)"]);
     assert_eq!(member.edit(&late)["reason"], "not_member");
 }

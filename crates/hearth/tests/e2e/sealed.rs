@@ -3,7 +3,7 @@
 use hearth_core::{Did, PublicKey};
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, REJECTED, Ran, eventually};
+use crate::harness::{Cli, Dev, Fields, Ran, eventually};
 use crate::keeping::recovered;
 use crate::keys::add_device;
 
@@ -32,10 +32,16 @@ impl Dev {
     }
 
     /// Has the operator end a group's seal, which shows the posts that survived.
-    fn reopen(&self, group: &str) {
+    pub(crate) fn reopen(&self, group: &str) {
         eventually("it takes writes", || {
             self.on_first_node(&["unseal", group]).code == 0
         });
+    }
+
+    /// Has the operator let a member's devices read, though their root key has not vouched for them.
+    pub(crate) fn waive_devices(&self, group: &str, member: &Cli) {
+        let waived = self.on_first_node(&["unseal", group, "--devices-of", &member.did()]);
+        assert_eq!(waived.code, 0, "{waived:?}");
     }
 
     /// Has the operator end a group's seal, and waive all that it waits for.
@@ -58,6 +64,11 @@ fn wanted(member: &Cli, group: &str) -> Vec<Value> {
         Value::Null => Vec::new(),
         seal => seal.column("waits_for", "name"),
     }
+}
+
+/// Whether a lost post has returned to a group that a missing closing has sealed again.
+fn is_back(author: &Cli, post: &Value, dev: &Dev, group: &str) -> bool {
+    dev.seals(group).contains("sealed. It waits") && author.edit(post)["why"] == "withheld"
 }
 
 fn can_read(member: &Cli, group: &str) -> bool {
@@ -90,7 +101,11 @@ fn a_member_whose_ban_only_the_absent_owner_knows_of_is_given_no_text() {
     author.ok(&["flush"]);
     dev.go_online("banned");
     dev.until_noticed("banned");
-    assert_eq!(banned.texts(group), ["(unavailable)"]);
+    eventually("they read nothing", || {
+        banned
+            .fails(&["read", group])
+            .contains("private and sealed")
+    });
     dev.go_offline("banned");
     banned.meet_once(&author);
     assert!(!banned.run(&["read", group]).out.contains("survives"));
@@ -121,7 +136,7 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     dev.lose_all_since_the_backup();
 
     eventually("it is back", || author.edit(&lost)["why"] == "withheld");
-    assert_eq!(wanted(&author, group), [owner.clone(), ban.clone()]);
+    assert!(!can_read(&author, group));
     assert!(
         dev.seals(group)
             .contains(&format!("{ban}  the ban of {}", banned.did()))
@@ -132,11 +147,10 @@ fn the_operator_ends_all_seals_and_releases_nothing_until_it_is_waived() {
     );
     let new = author.queue(&["post", group, "general", "new"]);
     eventually("it waits", || author.edit(&new)["why"] == "sealed");
-    let refused = author.expect(REJECTED, &["group", "unseal", group]);
-    assert_eq!(refused["reason"], "not_permitted");
 
     assert_eq!(dev.on_first_node(&["unseal", "--all"]).code, 0);
     assert_eq!(author.verdict(&new)["status"], "saved");
+    assert_eq!(wanted(&author, group), [owner.clone(), ban.clone()]);
     assert!(dev.seals(idle).contains("takes writes"));
     let away = "(unavailable)";
     eventually("only what survived is shown", || {
@@ -191,8 +205,6 @@ fn a_seal_waits_for_each_of_the_owners_devices_and_a_ban_passes_what_waits() {
     owner.ok(&["ban", group, &member.did()]);
 
     // The laptop may be the one that knows this device to be stolen.
-    let reason = owner.rejected(&["group", "unseal", group, "--waive", &owner.did()]);
-    assert_eq!(reason, "not_permitted");
     dev.restart("laptop");
     assert_eq!(owner.verdict(&unhide)["status"], "saved");
     assert_eq!(wanted(&owner, group), [""; 0]);
@@ -371,7 +383,6 @@ fn only_the_operator_ends_a_seal_and_waives_an_absent_moderator() {
     let invite = owner.queue(&["invite", "create", group]);
     let post = owner.queue(&["post", group, "general", "we are back"]);
     eventually("it waits", || owner.edit(&invite)["why"] == "sealed");
-    assert_eq!(owner.rejected(&["group", "unseal", group]), "not_permitted");
     assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
     assert_eq!(owner.verdict(&post)["status"], "saved");
     assert_eq!(owner.edit(&invite)["status"], "pending");
@@ -425,7 +436,7 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
     for banned in &dids {
         owner.ok(&["ban", group, banned]);
     }
-    prover.post(group, "lost");
+    let lost = prover.ok(&["post", group, "general", "lost"]);
     ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
     dev.lose_all_since_the_backup();
     ["alone", "shared"].iter().for_each(|it| dev.restart(it));
@@ -434,7 +445,11 @@ fn whoever_is_reading_when_a_seal_lists_their_ban_is_stopped_until_it_is_waived(
         eventually("they read", || reader.texts(group) == ["survives"]);
     }
 
+    // The listing seals the group again, for everyone.
     dev.restart("home-b");
+    dev.until_erased("alone", "survives");
+    eventually("the post is back", || is_back(&prover, &lost, &dev, group));
+    dev.reopen(group);
     eventually("the other member of the server sees the post", || {
         host.texts(group)[1..] == ["(unavailable)"]
     });
@@ -469,7 +484,7 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
     dev.back_up_host();
     dev.kill("shared");
     owner.ok(&["group", "set", group, "--public", "false"]);
-    prover.post(group, LOST);
+    let lost = prover.ok(&["post", group, "general", LOST]);
     ["home-a", "home-b"].iter().for_each(|it| dev.kill(it));
     dev.lose_all_since_the_backup();
     dev.restart("shared");
@@ -480,7 +495,10 @@ fn a_group_is_private_while_its_seal_lists_a_lost_change_to_private() {
         });
     }
 
+    // The listing seals the group again, for everyone.
     dev.restart("home-b");
+    eventually("the post is back", || is_back(&prover, &lost, &dev, group));
+    dev.reopen(group);
     eventually("a member sees the post", || {
         can_read(&host, group) && host.texts(group)[1..] == ["(unavailable)"]
     });
@@ -671,16 +689,109 @@ fn a_seal_outlasts_the_owners_only_device_and_ends_by_their_phrase() {
     dev.lose_all_since_the_backup();
 
     eventually("only the root key is awaited", || {
-        dev.seals(group).contains("the root key") && wanted(&owner, group) == [owner.did()]
+        let listed = dev.seals(group);
+        listed.contains("the root key") && listed.matches("a report from").count() == 1
     });
-    let reason = owner.rejected(&["group", "unseal", group, "--waive", &owner.did()]);
-    assert_eq!(reason, "not_permitted");
+    eventually("the owner is told what to do", || {
+        owner
+            .fails(&["read", group])
+            .contains("hearth group confirm")
+    });
     let other = &member.ok(&["key", "phrase"]).text("phrase");
     owner.typing(other).fails(&["group", "confirm", group]);
     owner.typing(phrase).ok(&["group", "confirm", group]);
     eventually("the seal has gone", || {
         dev.seals(group).contains("Nothing is sealed")
     });
+}
+
+/// Whether a device is refused for want of its root key's word.
+fn is_unvouched(device: &Cli, group: &str) -> bool {
+    device
+        .fails(&["read", group])
+        .contains("hearth group confirm")
+}
+
+#[test]
+fn a_stolen_device_reads_nothing_while_its_member_is_away_and_their_others_read_once_they_are_back()
+{
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let group = &owner.found_private_with(&[&member]);
+    let [stolen, phone] = ["stolen", "phone"].map(|name| dev.add_home(name));
+    for device in [&stolen, &phone] {
+        add_device(&member, device);
+        device.fresh(&["members", group]);
+    }
+    let key = &stolen.ok(&["whoami"]).text("device");
+    dev.back_up_host();
+    ["home-a", "stolen"].iter().for_each(|it| dev.kill(it));
+    member.ok(&["device", "revoke", key]);
+    ["home-b", "phone"].iter().for_each(|it| dev.kill(it));
+    dev.lose_all_since_the_backup();
+    ["home-a", "stolen"].iter().for_each(|it| dev.restart(it));
+
+    eventually("the seal has gone", || {
+        dev.seals(group).contains("Nothing is sealed")
+    });
+    owner.post(group, "after the loss");
+    eventually("it is refused", || is_unvouched(&stolen, group));
+    assert_eq!(owner.add_peer(&stolen)["given"], 0);
+    assert!(dev.files_holding("stolen", "after the loss").is_empty());
+
+    ["home-b", "phone"].iter().for_each(|it| dev.restart(it));
+    eventually("the phone reads", || {
+        can_read(&phone, group) && phone.texts(group) == ["after the loss"]
+    });
+    let tablet = dev.add_home("tablet");
+    add_device(&member, &tablet);
+    eventually("so does a new device", || can_read(&tablet, group));
+    assert!(!can_read(&stolen, group));
+    assert!(dev.files_holding("stolen", "after the loss").is_empty());
+    assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+}
+
+#[test]
+fn a_member_with_no_root_key_retracts_at_once_and_reads_by_their_phrase_or_the_operators_word() {
+    let mut dev = Dev::start();
+    let (owner, first) = dev.members();
+    let [second, third] = ["second", "third"].map(|name| first.housemate(name));
+    let members = [&first, &second, &third];
+    let groups = [(); 2].map(|()| owner.found_private_with(&members));
+    let group = &groups[0];
+    let regret = &first.post(group, "a regret");
+    let phrases = members.map(|member| {
+        let phrase = member.ok(&["key", "phrase"]).text("phrase");
+        member.typing(&phrase).ok(&["key", "remove"]);
+        phrase
+    });
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    for member in members {
+        eventually("they are told what to do", || is_unvouched(member, group));
+    }
+    assert_eq!(first.ok(&["retract", regret])["status"], "saved");
+    eventually("the seals have gone", || {
+        dev.on_first_node(&["seals"])
+            .out
+            .contains("Nothing is sealed")
+    });
+
+    // One phrase serves for all their groups, and for no housemate.
+    first.typing(&phrases[0]).ok(&["group", "confirm", group]);
+    for group in &groups {
+        eventually("they read", || can_read(&first, group));
+    }
+    assert!(!can_read(&second, group));
+    dev.waive_devices(group, &second);
+    eventually("the second reads", || can_read(&second, group));
+    assert!(!can_read(&third, group) && !can_read(&second, &groups[1]));
+    assert_eq!(dev.on_first_node(&["unseal", "--all", "--devices"]).code, 0);
+    for group in &groups {
+        eventually("the third reads", || can_read(&third, group));
+    }
+    assert_eq!(third.fresh(&["audit", group])["sound"], true);
 }
 
 #[test]

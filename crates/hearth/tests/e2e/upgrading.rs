@@ -33,14 +33,6 @@ pub(crate) fn greet_without_rules(frame: &mut [u8]) {
     }
 }
 
-/// Makes a greeting say, as 0.1.0's does, that the server has no pieces either.
-fn greet_as_the_first_release(frame: &mut [u8]) {
-    greet_without_rules(frame);
-    if let Some(at) = memchr::memmem::find(frame, b"pieces\xf5") {
-        frame[at + 6] = 0xf4;
-    }
-}
-
 /// Waits until a member's server says that its host is too old.
 pub(crate) fn until_upgrade_is_asked_for(member: &Cli) {
     eventually("it says that the host must be upgraded", || {
@@ -49,32 +41,18 @@ pub(crate) fn until_upgrade_is_asked_for(member: &Cli) {
 }
 
 #[test]
-fn a_member_keeps_their_edits_until_a_host_of_the_first_release_is_upgraded() {
+fn a_member_keeps_their_edits_until_an_older_host_is_upgraded() {
     let mut dev = Dev::start();
     let (member, _) = dev.members();
     let group = &member.found_with(&[]);
     let host = Config::load(&dev.config("node-1")).unwrap().listen;
-    let tap = Tap::changing(host, greet_as_the_first_release);
+    let tap = Tap::changing(host, greet_without_rules);
     dev.reroute("home-a", tap.address);
     member.queue(&["post", group, "general", "kept"]);
     until_upgrade_is_asked_for(&member);
     assert!(!tap.has_sent(b"kept"));
     dev.reroute("home-a", host);
     eventually("it is saved", || member.texts(group) == ["kept"]);
-}
-
-#[test]
-fn a_member_reads_writes_and_retracts_at_a_host_that_announces_no_rules() {
-    let mut dev = Dev::start();
-    let host = Config::load(&dev.config("node-1")).unwrap().listen;
-    let tap = Tap::changing(host, greet_without_rules);
-    dev.reroute("home-a", tap.address);
-    let (member, _) = dev.members();
-    let group = &member.found_with(&[]);
-    let regret = member.post(group, "regretted");
-    member.post(group, "kept");
-    member.ok(&["retract", &regret]);
-    assert_eq!(member.texts(group), ["(retracted)", "kept"]);
 }
 
 #[test]

@@ -23,6 +23,7 @@ fn a_housemate_whose_ban_is_lost_gets_no_attachment_of_a_withheld_post() {
     dev.lose_all_since_the_backup();
 
     eventually("it is back", || author.edit(&post)["why"] == "withheld");
+    dev.reopen(group);
     eventually("another housemate reads", || {
         first.run(&["read", group]).code == 0
     });
@@ -186,6 +187,8 @@ fn a_carried_post_does_not_return_ahead_of_a_ban_that_its_author_never_saw() {
     dev.go_online("author");
     dev.go_online("banned");
     eventually("it is back", || author.edit(&post)["why"] == "withheld");
+    assert!(banned.fails(&["read", group]).contains("is private"));
+    dev.reopen(group);
     eventually("it has no text", || {
         banned.texts(group) == ["(unavailable)"]
     });

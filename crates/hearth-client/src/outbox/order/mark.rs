@@ -116,7 +116,40 @@ impl Mark {
                 Action::Found { .. } => Some(Move::Founds),
                 Action::Join { .. } | Action::RequestJoin {} => Some(Move::Joins),
                 Action::Leave {} | Action::HandOver { .. } => Some(Move::Departs),
-                _ => None,
+                Action::SetProfile { .. }
+                | Action::Approve { .. }
+                | Action::SetDoor { .. }
+                | Action::SetName { .. }
+                | Action::CreateInvite { .. }
+                | Action::RevokeInvite { .. }
+                | Action::CreateChannel { .. }
+                | Action::RenameChannel { .. }
+                | Action::CloseChannel { .. }
+                | Action::LimitChannel { .. }
+                | Action::CreateRole { .. }
+                | Action::ChangeRole { .. }
+                | Action::AssignRole { .. }
+                | Action::Pin { .. }
+                | Action::MovePin { .. }
+                | Action::Unpin { .. }
+                | Action::Hide { .. }
+                | Action::Remove { .. }
+                | Action::Ban { .. }
+                | Action::BanAndHide { .. }
+                | Action::Timeout { .. }
+                | Action::Post { .. }
+                | Action::Revise { .. }
+                | Action::React { .. }
+                | Action::ClearReaction { .. }
+                | Action::Retract { .. }
+                | Action::Abandon { .. }
+                | Action::RevokeKey { .. }
+                | Action::Recall { .. }
+                | Action::Report { .. }
+                | Action::Vouch { .. }
+                | Action::Claim { .. }
+                | Action::EndSeal { .. }
+                | Action::Prove { .. } => None,
             },
             is_barrier: closing.is_some() || matches!(action, Action::RevokeKey { .. }),
             closing,
@@ -154,7 +187,38 @@ fn rank(action: &Action) -> Rank {
         | Action::Revise { .. }
         | Action::React { .. }
         | Action::SetName { .. } => Rank::Light,
-        _ => Rank::Firm,
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::Leave { .. }
+        | Action::CreateInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::CloseChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Ban { .. }
+        | Action::Timeout { .. }
+        | Action::ClearReaction { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => Rank::Firm,
     }
 }
 
@@ -178,7 +242,28 @@ fn switch(action: &Action) -> Option<u64> {
         Action::SetDoor { .. } => subject(8),
         Action::Revise { post, .. } => subject((9, post)),
         Action::Retract { post } => retraction_of(post),
-        _ => return None,
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Leave { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::CloseChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::Post { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => return None,
     })
 }
 

@@ -56,8 +56,6 @@ enum Jam {
     Slow,
     /// For an edit that neither the host nor this client has.
     Missing,
-    /// For the host's upgrade. Such a host may be too old to unchain an edit.
-    Early,
 }
 
 /// Whether an edit may be sent.
@@ -171,8 +169,6 @@ pub(super) struct Order {
     slow_channels: HashSet<u64>,
     /// Whether any other may be slow too, since the view that says which are is stale.
     doubts_channels: bool,
-    /// Whether the host would drop a run's conditions, so that edits are held back here instead.
-    lacks_conditions: bool,
     /// The highest id that it has held.
     newest: Option<EditId>,
     /// Whether it has held another device's edit.
@@ -400,7 +396,6 @@ impl Order {
             _ if retry.is_doubted() => None,
             (Wait::Sealed, _) if mark.may_open => Some(Jam::Doubted),
             (Wait::Sealed | Wait::Suspended, _) => Some(Jam::Sealed),
-            (Wait::OldHost, _) => Some(Jam::Early),
             (Wait::Waiting, Some(awaited)) => match self.places.get(&awaited) {
                 Some(&later) if later > place => {
                     for (_, entry) in self.entries.range_mut(place + 1..=later) {
@@ -449,12 +444,6 @@ impl Order {
         for entry in self.entries.values_mut() {
             self.is_stale |= entry.told.take_if(|it| *it <= Jam::Sealed).is_some();
         }
-    }
-
-    /// Says what the server in use is too old for.
-    pub(super) fn set_host(&mut self, lacks_conditions: bool) {
-        self.is_stale |= lacks_conditions != self.lacks_conditions && !self.is_empty();
-        self.lacks_conditions = lacks_conditions;
     }
 
     /// Makes the plan anew.

@@ -2,7 +2,7 @@
 //!
 //! The host enforces an edit's `after` and the edits that it names. Whatever else the edit needs goes
 //! with it as a [condition](hearth_core::Conditions). It is held back here only for a need that may
-//! take long, or if the host is too old. So when an edit gets its verdict, all that it needed has one
+//! take long. So when an edit gets its verdict, all that it needed has one
 //! too, and a later edit that needs it need not look at those. The edits that are not yet *covered*
 //! in that way are the [`Front`]. An edit that is jammed or doomed covers nothing.
 
@@ -245,10 +245,8 @@ impl Order {
     /// Says who is to keep an edit `behind` these others, and behind the barriers if it is a text.
     fn unmet(&self, entry: &Entry, mut behind: Vec<Place>) -> Unmet {
         // Whether a leaving must wait for a slow post shows only in the host's answer to that post.
-        let waits_here = self.lacks_conditions
-            || entry.is_apart
-            || entry.is_misplaced
-            || entry.mark.moves == Some(Move::Departs);
+        let waits_here =
+            entry.is_apart || entry.is_misplaced || entry.mark.moves == Some(Move::Departs);
         let holds = |place: &Place| {
             let it = &self.entries[place];
             waits_here || it.is_apart || it.jam.is_some() || matches!(it.gate, Gate::Held(_))
@@ -314,8 +312,7 @@ impl Order {
             Some(_) => true,
         };
         let is_needless = passes && after.is_some_and(|it| !needs.contains(&it));
-        let may_cut = entry.can_sign() && drag != Some(Jam::Early);
-        let is_cut = entry.is_cut || is_needless && may_cut;
+        let is_cut = entry.is_cut || is_needless && entry.can_sign();
         if is_cut {
             needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
             after = None;
@@ -331,9 +328,7 @@ impl Order {
         };
         let mut behind = Vec::from_iter(needs.iter().copied().filter(|it| !is_enforced(*it)));
         // A device that has not heard of its withdrawal may count on it to keep its turn.
-        if prospect == Prospect::Void
-            && !(entry.is_apart || entry.is_misplaced || self.lacks_conditions)
-        {
+        if prospect == Prospect::Void && !(entry.is_apart || entry.is_misplaced) {
             let is_on_its_way =
                 |it: &Entry| it.jam.is_none() && !it.is_apart && !matches!(it.gate, Gate::Held(_));
             let usual = self.needs(place, &mark, None).0.into_iter();

@@ -4,8 +4,8 @@ use hearth_client::*;
 use hearth_core::*;
 
 use super::{MISSING, alone, store};
-use crate::host::{Host, device, react};
-use crate::world::{World, config};
+use crate::host::device;
+use crate::world::World;
 
 fn private(world: &World) -> Action {
     let profile = Profile {
@@ -76,21 +76,6 @@ fn a_failure_that_is_heard_of_offline_leaves_the_text_to_the_host() {
         assert_eq!(reason(&world, post.draft.id).is_none(), is_private_anyway);
         world.seq_of(later);
     }
-}
-
-#[test]
-fn an_older_host_is_sent_neither_the_text_nor_what_names_it() {
-    let mut world = World::with(Host::under(4), config());
-    let post = close_and_post(&mut world)[1].draft.id;
-    let reaction = world.write("ann", react(post, true));
-    let name = world.write("ann", Action::SetName { name: "Ann".into() });
-    world.client.connect();
-    world.drain();
-    let given_up = given_up(&world);
-    assert!(given_up.len() == 2 && given_up.contains(&post) && given_up.contains(&reaction));
-    assert!(!world.host.decided.contains(&post));
-    assert!(world.submissions().iter().all(|it| it.conditions.is_none()));
-    world.seq_of(name);
 }
 
 #[test]

@@ -363,6 +363,24 @@ fn a_carrier_gets_no_text_until_an_earlier_ban_has_its_verdict() {
     assert!(world.client.may_entrust(group, owner.author, post));
 }
 
+#[test]
+fn a_live_post_hurries_the_backlog_that_it_comes_to_wait_for_when_its_view_turns_stale() {
+    let mut world = World::following(Host::new(), Following::default());
+    world.health = [Health::Dead; 3];
+    let (writing, backlog) = (world.writing("1"), true);
+    let old = world.send("ann", Writing { backlog, ..writing });
+    world.post("ann", "2");
+    world.run(11_000);
+    assert!(!world.status().fresh);
+    world.health = [Health::Queueing; 3];
+    world.meddler = Box::new(|message| !matches!(message, wire::ServerMessage::Head(_)));
+    world.client.hurry();
+    world.run(3_000);
+    let is_old = |run| Run::open(run).unwrap().edits[0].0 == old;
+    let sent = world.submissions();
+    assert!(sent.iter().any(|it| is_old(&it.run) && !it.backlog));
+}
+
 /// In a storm both the view and the backlog's turn may be minutes away.
 #[test]
 fn a_live_post_that_waits_for_a_stale_view_hurries_the_backlog_ahead_of_it() {

@@ -126,16 +126,26 @@ impl Packed {
         self.bytes.len()
     }
 
+    /// The longest message. Every other is the start of it.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
     /// The message for a reader, which must then be sent it before any other of the group's frames.
     /// It shares its memory with every other reader's.
     pub fn message(&self, reader: &mut Told) -> Bytes {
+        self.bytes.slice(..self.length_for(reader))
+    }
+
+    /// The same, as a length.
+    pub fn length_for(&self, reader: &mut Told) -> usize {
         if self.follows.is_none() || self.follows != reader.last {
             reader.since = self.last.unwrap_or(Seq::MAX);
         }
         reader.last = self.last;
         if reader.by != Some(self.by) {
             reader.by = Some(self.by);
-            return self.bytes.clone();
+            return self.bytes.len();
         }
         let unknown = match self.used.first() {
             Some(oldest) if *oldest < reader.since => {
@@ -143,6 +153,6 @@ impl Packed {
             }
             _ => 0,
         };
-        self.bytes.slice(..self.least + unknown * DEFINITION_BYTES)
+        self.least + unknown * DEFINITION_BYTES
     }
 }

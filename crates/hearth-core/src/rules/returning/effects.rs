@@ -26,6 +26,7 @@ impl<L: Ledger> Case<'_, L> {
             // What was asked of one seal means nothing to the next.
             Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. }
             | Action::EndSeal { .. } => {
@@ -48,7 +49,29 @@ impl<L: Ledger> Case<'_, L> {
             Action::Ban { member, .. } | Action::BanAndHide { member } => {
                 (member, Standing::Banned)
             }
-            _ => {
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::SetDoor { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Timeout { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. } => {
                 let Some(actor) = self.signer.known.member else {
                     return wait();
                 };
@@ -252,6 +275,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::RevokeKey { .. }
             | Action::Recall { .. }
             | Action::Report { .. }
+            | Action::Vouch { .. }
             | Action::Claim { .. }
             | Action::Prove { .. }
             | Action::EndSeal { .. }

@@ -75,8 +75,11 @@ impl<L: Ledger> Case<'_, L> {
             }
             _ => {
                 self.await_conditions(run, place)?;
-                self.not_marked(&edit.action)?;
-                (self.decide(edit)).and_then(|effect| super::turns::with_text(run, place, effect))
+                let outcome = (self
+                    .not_marked(&edit.action)
+                    .and_then(|()| self.decide(edit)))
+                .and_then(|effect| super::turns::with_text(run, place, effect));
+                self.hide_if_disowned(&edit.action, shown, outcome)
             }
         }
     }

@@ -192,7 +192,24 @@ impl Subject {
             Action::Pin { ref list, post, .. }
             | Action::MovePin { ref list, post, .. }
             | Action::Unpin { ref list, post } => Self::pin(list, post),
-            _ => return [None, None],
+            Action::Found { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => return [None, None],
         };
         [Some(only), None]
     }

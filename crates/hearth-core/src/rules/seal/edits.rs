@@ -1,7 +1,7 @@
 //! What members and the operator ask of a seal. None of it waits for another edit.
 
 use super::passing::sealed;
-use super::{Reported, Waived, doubt, is_unlisted, lineage};
+use super::{Reported, Waived, doubt, is_unlisted, lineage, vouching};
 use crate::page::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Decided, Ledger, Memo, returning};
@@ -122,15 +122,25 @@ impl<L: Ledger> Case<'_, L> {
             is_operator || heeds_owner && number == Some(core.owner),
             Reason::NotPermitted,
         )?;
-        let seal = self.seal_of(epoch)?;
-        ensure(is_operator || !seal.doubts(did, key), Reason::NotPermitted)?;
-        let is_listed = |id: &EditId| seal.waits_for(&Waiver::Closing(*id));
+        // Devices need vouching for long after the seal has gone.
+        let since = lineage(self.ledger).map_err(Halt::Storage)?.latest();
+        let frees =
+            self.rules >= vouching::SINCE_RULES && since.is_some_and(|it| it.epoch == epoch);
+        let seal = self.core()?.seal.clone().filter(|it| it.epoch == epoch);
+        let is_doubted = seal.as_ref().is_some_and(|it| it.doubts(did, key));
+        ensure(is_operator || !is_doubted, Reason::NotPermitted)?;
+        let is_listed = |name| seal.as_ref().is_some_and(|it| it.waits_for(&name));
+        let (members, closings) = (
+            waive.members.iter().copied(),
+            waive.closings.iter().copied(),
+        );
         let waive = Waivers {
-            members: Vec::from_iter(waive.members.iter().copied().filter(|it| seal.awaits(it))),
-            closings: Vec::from_iter(waive.closings.iter().copied().filter(is_listed)),
+            members: Vec::from_iter(members.filter(|it| is_listed(Waiver::Member(*it)))),
+            closings: Vec::from_iter(closings.filter(|it| is_listed(Waiver::Closing(*it)))),
+            devices: waive.devices.clone().filter(|_| frees),
         };
         ensure(
-            seal.ended.is_none() || waive != Waivers::default(),
+            seal.is_some_and(|it| it.ended.is_none()) || waive != Waivers::default(),
             Reason::NoChange,
         )?;
         Ok(SealStep::Ended { waive }.into_effect(self.id))

@@ -3,7 +3,7 @@
 //! They depend on what an audit cannot see: the epoch, edits that only waited, and which devices
 //! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
 
-use super::{LineageOf, doubt, is_unlisted, lineage, state};
+use super::{LineageOf, doubt, is_unlisted, lineage, state, vouching};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Decided, Ledger, Memo, Twin, reset, returning};
 use crate::{
@@ -50,6 +50,7 @@ pub fn before_run<L: Ledger>(
     };
     let mut devices = Vec::new();
     if begins.is_some() {
+        vouching::begin(ledger, &lineage, epoch, rules)?;
         devices.extend(closers(ledger)?);
     }
     let is_closer = devices.iter().any(|it| it.did == run.run.author);

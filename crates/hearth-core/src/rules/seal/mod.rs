@@ -10,15 +10,18 @@
 //!
 //! `host` makes the steps that follow from a run, as entries in the host's name. `edits` decides
 //! what members and the operator ask of a seal, `passing` what else may pass it, and `doubt` from whom.
+//! `vouching` records which devices may read afterwards.
 
 mod doubt;
 mod edits;
 mod host;
 mod lineage;
 mod passing;
+pub mod vouching;
 
 use serde::Serialize;
 
+pub use self::doubt::Doubt;
 pub use self::host::{after_run, before_run, entry_for, may_take};
 pub use self::lineage::{Lineage, LineageOf};
 pub(super) use self::passing::DELAY_MS;

@@ -22,7 +22,41 @@ fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
         Action::Recall { .. } | Action::RevokeKey { .. } | Action::EndSeal { .. } => false,
         Action::Leave {} => is_revoked,
         _ if action.class() == Class::Withdrawal => is_revoked,
-        _ => is_revoked || seal.misses_parting_of(did),
+        Action::Found { .. }
+        | Action::SetProfile { .. }
+        | Action::HandOver { .. }
+        | Action::Join { .. }
+        | Action::RequestJoin { .. }
+        | Action::Approve { .. }
+        | Action::SetDoor { .. }
+        | Action::SetName { .. }
+        | Action::CreateInvite { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::CloseChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::ChangeRole { .. }
+        | Action::AssignRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Remove { .. }
+        | Action::Ban { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::ClearReaction { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::Prove { .. } => is_revoked || seal.misses_parting_of(did),
     }
 }
 
@@ -41,7 +75,35 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
         Action::SetProfile { ref profile, .. } => {
             profile.public && !old.public || profile.open && !old.open
         }
-        _ => false,
+        Action::Found { .. }
+        | Action::RequestJoin { .. }
+        | Action::Leave { .. }
+        | Action::SetName { .. }
+        | Action::RevokeInvite { .. }
+        | Action::CreateChannel { .. }
+        | Action::RenameChannel { .. }
+        | Action::LimitChannel { .. }
+        | Action::CreateRole { .. }
+        | Action::Pin { .. }
+        | Action::MovePin { .. }
+        | Action::Unpin { .. }
+        | Action::Hide { .. }
+        | Action::Remove { .. }
+        | Action::BanAndHide { .. }
+        | Action::Timeout { .. }
+        | Action::Post { .. }
+        | Action::Revise { .. }
+        | Action::React { .. }
+        | Action::ClearReaction { .. }
+        | Action::Retract { .. }
+        | Action::Abandon { .. }
+        | Action::RevokeKey { .. }
+        | Action::Recall { .. }
+        | Action::Report { .. }
+        | Action::Vouch { .. }
+        | Action::Claim { .. }
+        | Action::EndSeal { .. }
+        | Action::Prove { .. } => false,
     }
 }
 
@@ -222,7 +284,32 @@ impl<L: Ledger> Case<'_, L> {
                 let old = self.core()?.channel(channel).map_or(0, |(_, it)| it.slow);
                 read_only != Some(false) && slow.is_none_or(|slow| slow > 0 && slow >= old)
             }
-            _ => false,
+            Action::Found { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => false,
         })
     }
 }

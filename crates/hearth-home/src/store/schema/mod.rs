@@ -124,6 +124,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("13-doubted.sql"),
             // Changes to private that have lost a conflict.
             include_str!("13-closings-to-merge.sql"),
+            // Members who came from a backup, or with only their phrase.
+            include_str!("13-restored.sql"),
         ],
     ),
 ];

@@ -28,10 +28,10 @@ use crate::Error;
 use crate::api::{
     AsOf, FileInfo, Follow, Line, ListWithdrawals, NewEntry, STALE_LAG, Update, Withdrawals, now_ms,
 };
-use crate::connection::Link;
-use crate::following::News;
-use crate::home::Home;
+use crate::link::Link;
+use crate::link::News;
 use crate::members::Member;
+use crate::views::Views;
 use crate::views::channel_in;
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -44,7 +44,7 @@ const BODY_PAUSE: Duration = Duration::from_millis(25);
 const MOST_HELD_UP: usize = 128;
 
 struct Listener {
-    home: Arc<Home>,
+    views: Arc<Views>,
     member: Arc<Member>,
     group: GroupId,
     /// The only channel wanted, and its number if the stream's epoch has given it one.
@@ -77,7 +77,7 @@ struct Listener {
     ending: Option<Error>,
 }
 
-impl Home {
+impl Views {
     #[expect(
         clippy::expect_used,
         reason = "a shown view has its core; it has a view"
@@ -109,7 +109,7 @@ impl Home {
         };
         let (rewound, told) = resuming::beginning(&request, now)?;
         let unconfirmed = (!visit.confirmed).then(|| self.link.lock().client().sync(group));
-        self.save_view(group).await;
+        self.driver.save_view(group).await;
         let listener = Listener {
             saved: Place {
                 epoch: epoch.unwrap_or_default(),
@@ -125,7 +125,7 @@ impl Home {
             unconfirmed,
             heard: Instant::now(),
             given: Instant::now(),
-            home: self.clone(),
+            views: self.clone(),
             member,
             group,
             channel,
@@ -213,7 +213,7 @@ impl Listener {
 
     /// Where the view is.
     fn reached(&self) -> Option<Place> {
-        self.home.link.lock().client().view(self.group)?.place()
+        self.views.link.lock().client().view(self.group)?.place()
     }
 
     /// The next updates, once the view that has them is on disk.
@@ -241,10 +241,10 @@ impl Listener {
         }
         let (group, began) = (self.group, Instant::now());
         let reached = self.reached();
-        self.home.save_view(group).await;
+        self.views.driver.save_view(group).await;
         self.saved = reached.unwrap_or(self.saved);
         self.rest_ends = Instant::now() + (REST_FACTOR * began.elapsed()).min(LONGEST_REST);
-        let withdrawn = withdrawn_after(&mut self.home.link.lock(), group, before);
+        let withdrawn = withdrawn_after(&mut self.views.link.lock(), group, before);
         let skips = updates.iter().any(|it| withdrawn.skips(it, before.seq));
         updates.retain_mut(|update| withdrawn.apply_to(update, before.seq));
         updates.extend(skips.then_some(Update::Skipped { seq: self.told.seq }));
@@ -254,7 +254,7 @@ impl Listener {
     /// A new epoch may have lost the channel, and gives it another number when it returns.
     fn find_channel(&mut self) {
         if let Some((id, number @ None)) = &mut self.channel {
-            let mut link = self.home.link.lock();
+            let mut link = self.views.link.lock();
             let view = link
                 .client()
                 .view(self.group)
@@ -281,7 +281,7 @@ impl Listener {
     fn first_waiting(&mut self, entries: &[Applied], age: Duration) -> Option<Seq> {
         let may_wait = self.may_wait();
         let bare = Some(self.bare(entries)).filter(|bare| !bare.is_empty())?;
-        let mut link = self.home.link.lock();
+        let mut link = self.views.link.lock();
         let is_current = link.client().view(self.group).and_then(View::epoch) == self.epoch;
         let late = late_bodies::look_for(link.client(), self.group, &bare);
         let waiting = bare.iter().zip(late).find(|it| it.1.is_awaited(age));
@@ -353,7 +353,8 @@ impl Listener {
             return Ok(updates);
         }
         if matches!(news, News::Changed) {
-            self.home
+            self.views
+                .driver
                 .check_standing(&self.member.device, self.group)
                 .await;
         }
@@ -362,8 +363,8 @@ impl Listener {
 
     /// What the member is to be told of some news, now that it waits no longer.
     fn tell(&mut self, news: &News) -> Result<Vec<Update>, Error> {
-        let (home, member, group) = (self.home.clone(), self.member.clone(), self.group);
-        let mut link = home.link.lock();
+        let (views, member, group) = (self.views.clone(), self.member.clone(), self.group);
+        let mut link = views.link.lock();
         if link.has_forgotten(group, &member.did) {
             return Err(forgotten());
         }

@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use hearth_client::Applied;
+use hearth_core::Seq;
 use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::{GetLog, Log};
-use hearth_core::{Place, Seq};
+use hearth_core::wire::call::GetLog;
 use tokio::time::{Instant, sleep};
 
 use super::{Listener, MOST_HELD_UP};
 use crate::Error;
 use crate::api::{AsOf, Follow, Update};
-use crate::following::News;
+use crate::link::News;
 
 /// The entries that are fetched at a time.
 const PAGE_ENTRIES: Seq = 1024;
@@ -90,33 +90,27 @@ impl Listener {
             limit: Some((end.seq - from.seq).min(PAGE_ENTRIES) as u32),
             evidence: false,
         };
-        let entries = match self.home.call(&self.member.device, request).await {
-            Ok(log) => self.believed(log, from).unwrap_or_default(),
+        let entries = match self.views.link.call(&self.member.device, request).await {
+            Ok(log) => self
+                .views
+                .link
+                .lock()
+                .believed_entries(log, self.group, from)
+                .unwrap_or_default(),
             Err(problem) if problem.error == ProblemCode::Unavailable => Vec::new(),
             Err(_) => {
                 self.is_resuming = false;
                 return Some(News::Changed);
             }
         };
-        let Some(last) = entries.last().map(|it| it.entry.seq) else {
+        let Some(last) = entries.last().map(|it| it.seq) else {
             sleep(RETRY_PAUSE).await;
             return None;
         };
         self.is_resuming = last < end.seq;
-        Some(News::Entries(entries.into(), last, Instant::now()))
-    }
-
-    /// A reply's entries, if the host has signed that they are the ones after `from`.
-    fn believed(&self, log: Log, from: Place) -> Option<Vec<Applied>> {
-        let frame = log.frame?;
-        let header = self.home.link.lock().client().believe(&frame.header).ok()?;
-        if (header.group, header.epoch, header.first) != (self.group, from.epoch, from.seq + 1) {
-            return None;
-        }
-        let entries = frame.entries(&header, None).ok()?.into_iter();
-        Some(Vec::from_iter(entries.map(|it| Applied {
-            entry: it.entry,
-            body: None,
-        })))
+        let entries = entries
+            .into_iter()
+            .map(|entry| Applied { entry, body: None });
+        Some(News::Entries(entries.collect(), last, Instant::now()))
     }
 }

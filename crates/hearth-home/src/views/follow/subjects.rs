@@ -48,7 +48,7 @@ impl Listener {
                 let places = some.iter().filter_map(|entry| place_of(entry));
                 let pages = places.flat_map(|at| [PageKey::timeline(at), PageKey::marks(at)]);
                 let pages = Vec::from_iter(pages);
-                self.home.load(visit, &pages).await;
+                self.views.load(visit, &pages).await;
             }
             let found = Vec::from_iter(some.iter().map(|entry| self.subject_of(visit, entry)));
             let found = join_all(found).await;
@@ -61,7 +61,7 @@ impl Listener {
             .filter(|it| self.wants(it));
         let members = Vec::from_iter(told.filter_map(subject_number).map(PageKey::member));
         if !members.is_empty() && self.may_wait() {
-            self.home.load(self.visit(), &members).await;
+            self.views.load(self.visit(), &members).await;
         }
     }
 
@@ -75,10 +75,10 @@ impl Listener {
 
     async fn subject_of(&self, visit: Visit<'_>, entry: &Entry) -> Option<PostUri> {
         if let Effect::Unpin { post, .. } = entry.effect {
-            let owner = self.home.entry_of(visit, post).await?.author;
+            let owner = self.views.entry_of(visit, post).await?.author;
             return Some(PostUri { owner, post });
         }
-        let mut link = self.home.link.lock();
+        let mut link = self.views.link.lock();
         let (wrapper, _) = link
             .client()
             .view(self.group)?

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::Error;
-use crate::home::Home;
 use crate::keys::Seed;
+use crate::web::App;
 
 const LASTS_MS: u64 = 5 * 60_000;
 
@@ -73,12 +73,12 @@ pub(super) struct Challenge {
     domain: String,
 }
 
-pub(super) async fn challenge(State(home): State<Arc<Home>>) -> Json<Challenge> {
-    let challenges = &home.site.challenges;
+pub(super) async fn challenge(State(app): State<Arc<App>>) -> Json<Challenge> {
+    let challenges = &app.site.challenges;
     let challenge = challenges.make(now_ms());
     Json(Challenge {
         device: challenges.device(&challenge).key().public().0,
-        domain: home.site.domain.clone(),
+        domain: app.site.domain.clone(),
         challenge,
     })
 }

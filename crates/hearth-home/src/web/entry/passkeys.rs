@@ -13,9 +13,9 @@ use serde::Deserialize;
 use super::phrase::forged;
 use crate::Error;
 use crate::api::{AddPasskey, Done, RemovePasskey};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::passkeys;
+use crate::web::App;
 use crate::web::sessions::{Begun, now_ms};
 
 /// Bytes in a passkey's id and its key together, at most.
@@ -71,22 +71,22 @@ impl Assertion {
 }
 
 pub(super) async fn sign_in(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     Json(assertion): Json<Assertion>,
 ) -> Result<Json<Begun>, Error> {
-    let (id, site) = (assertion.id.clone(), &home.site);
+    let (id, site) = (assertion.id.clone(), &app.site);
     let _entering = site.entering.read().await;
-    let found = home.db.read(move |db| passkeys::get(db, &id)).await?;
+    let found = app.db.read(move |db| passkeys::get(db, &id)).await?;
     let (did, key) = found.ok_or_else(|| {
         Error::NotFound("This passkey was removed. Use your recovery phrase.".into())
     })?;
     let challenge = assertion.challenge(&key, site.page_origin(), &site.domain);
     site.challenges
         .spend(&challenge.ok_or_else(forged)?, hearth_client::now_ms())?;
-    home.begin_session(did).await.map(Json)
+    app.begin_session(did).await.map(Json)
 }
 
-impl Home {
+impl App {
     pub(crate) async fn add_passkey(
         &self,
         member: &Member,

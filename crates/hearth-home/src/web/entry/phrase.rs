@@ -6,11 +6,14 @@ use axum::Json;
 use axum::extract::State;
 use bip39::Language;
 use hearth_client::now_ms;
-use hearth_core::{Claim, Did, Hash, PublicKey, Signature};
-use serde::Deserialize;
+use hearth_core::format::run::grant_claim;
+use hearth_core::{Claim, Device, Did, Hash, PublicKey, Signature};
+use serde::{Deserialize, Serialize};
 
+use super::vouching::Wanted;
 use crate::Error;
-use crate::home::Home;
+use crate::keys::Seed;
+use crate::web::App;
 use crate::web::Site;
 use crate::web::sessions::Begun;
 
@@ -37,6 +40,48 @@ impl Proof {
             false => Err(forged()),
         }
     }
+
+    /// The challenge's device key as theirs, with its secret, if they have signed `grant` for it.
+    pub(super) fn granted_device(
+        &self,
+        site: &Site,
+        grant: &[u8],
+    ) -> Result<(Device, Seed), Error> {
+        let (author, seed) = (self.signer(site)?, site.challenges.device(&self.challenge));
+        let (key, grant) = (seed.key(), Some(signature(grant)?));
+        match grant_claim(&author, key.public(), grant)?.is_some_and(|it| it.holds()) {
+            true => Ok((Device { author, key, grant }, seed)),
+            false => Err(forged()),
+        }
+    }
+}
+
+/// What a phrase leads to.
+#[derive(Serialize)]
+pub(super) struct Outcome {
+    /// There is none if its member has no account here.
+    #[serde(flatten)]
+    session: Option<Begun>,
+    /// Whether this server cannot act for them, but they may [let it](super::moving_in).
+    may_move_in: bool,
+    /// What their groups want [signed](super::vouching) before this server may read them.
+    vouch: Option<Wanted>,
+}
+
+impl App {
+    /// Signs in a member who has proved their root key.
+    pub(super) async fn enter_by_phrase(
+        &self,
+        did: Did,
+        may_move_in: bool,
+    ) -> Result<Outcome, Error> {
+        Ok(Outcome {
+            session: Some(self.begin_session(did).await?),
+            may_move_in,
+            // A key that they have revoked gets no word.
+            vouch: self.wanted_word(did).await.filter(|_| !may_move_in),
+        })
+    }
 }
 
 pub(super) fn signature(bytes: &[u8]) -> Result<Signature, Error> {
@@ -53,15 +98,20 @@ pub(super) async fn words() -> String {
 }
 
 pub(super) async fn sign_in(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     Json(proof): Json<Proof>,
-) -> Result<Json<Begun>, Error> {
-    let did = proof.signer(&home.site)?;
-    if home.members.read().get(did.as_str()).is_none() {
-        return Err(Error::NotFound(
-            "Nobody on this server has that phrase.".into(),
-        ));
-    }
-    home.site.challenges.spend(&proof.challenge, now_ms())?;
-    home.begin_session(did).await.map(Json)
+) -> Result<Json<Outcome>, Error> {
+    let did = proof.signer(&app.site)?;
+    let resident = app.members.roster.read().get(did.as_str()).cloned();
+    let Some(member) = resident else {
+        app.group_that_takes(did).await?;
+        return Ok(Json(Outcome {
+            session: None,
+            may_move_in: true,
+            vouch: None,
+        }));
+    };
+    app.site.challenges.spend(&proof.challenge, now_ms())?;
+    let has_moved_out = app.has_moved_out(&member).await?;
+    app.enter_by_phrase(did, has_moved_out).await.map(Json)
 }

@@ -10,18 +10,17 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use hearth_core::format::run::grant_claim;
 use hearth_core::page::Invite;
-use hearth_core::{Action, Device, Did, Edit, EditId, Invalid, Nonce, Profile, limits, text};
+use hearth_core::{Action, Did, Edit, EditId, Invalid, Nonce, Profile, limits, text};
 use serde::{Deserialize, Serialize};
 
-use super::phrase::{Proof, forged, signature};
+use super::phrase::Proof;
 use crate::Error;
 use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, WriteOnce};
-use crate::home::Home;
 use crate::members::Member;
 use crate::store::{edits, removals, sign_ups};
 use crate::views::CONFIRM_PATIENCE;
+use crate::web::App;
 use crate::web::gather::Group;
 use crate::web::sessions::{Begun, now_ms};
 use crate::writes::InviteCode;
@@ -61,16 +60,16 @@ pub(super) struct Newcomer {
 
 /// Tells the holder of an invite what it is to, or else why they cannot sign up with it.
 pub(super) async fn describe(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     Json(asked): Json<Invited>,
 ) -> Result<Json<Described>, Error> {
     let code = read_code(&asked.invite)?;
-    let (profile, invite) = home.invite_in_force(&code).await?;
-    home.db
+    let (profile, invite) = app.invite_in_force(&code).await?;
+    app.db
         .read(move |db| sign_ups::vacancy(db, code.group, &invite, now_ms()))
         .await?;
     let has_namesake = match &asked.name {
-        Some(name) => home.has_namesake(code.invite, name).await?,
+        Some(name) => app.has_namesake(code.invite, name).await?,
         None => false,
     };
     Ok(Json(Described {
@@ -81,10 +80,10 @@ pub(super) async fn describe(
 
 /// It runs as a task of its own, so a browser that hangs up cannot stop it half way.
 pub(super) async fn sign_up(
-    State(home): State<Arc<Home>>,
+    State(app): State<Arc<App>>,
     Json(newcomer): Json<Newcomer>,
 ) -> Result<Json<Begun>, Error> {
-    let done = tokio::spawn(async move { home.sign_up(newcomer).await }).await;
+    let done = tokio::spawn(async move { app.sign_up(newcomer).await }).await;
     done.map_err(|error| Error::Unavailable(error.to_string()))?
         .map(Json)
 }
@@ -94,13 +93,13 @@ fn read_code(text: &str) -> Result<InviteCode, Error> {
 }
 
 /// What this server calls a newcomer: as much of their display name as such a name can hold, and their tag.
-fn local_name(name: &str, did: &Did) -> String {
+pub(super) fn local_name(name: &str, did: &Did) -> String {
     let mut plain = String::from_iter(name.chars().filter(char::is_ascii_alphanumeric).take(24));
     plain.extend((!plain.is_empty()).then_some('-'));
     plain + Group::tag(did)
 }
 
-impl Home {
+impl App {
     /// What to call a member outside any group. A newcomer's local name may have lost their name's letters,
     /// which their second edit still has.
     pub(in crate::web) async fn spoken_name(&self, member: &Member) -> Result<String, Error> {
@@ -141,11 +140,12 @@ impl Home {
         member: &Member,
         request: SetSignUps,
     ) -> Result<SignUps, Error> {
-        let group = self.group_named(member, &request.group).await?;
+        let group = self.views.group_named(member, &request.group).await?;
         let mib = request.disk_bytes.unwrap_or(0) >> 20;
         Invalid::within("a member's room in MiB", mib as usize, MOST_DISK_MIB)?;
         if request.people != Some(0) {
-            self.current_outlook(member, group, CONFIRM_PATIENCE)
+            self.views
+                .current_outlook(member, group, CONFIRM_PATIENCE)
                 .await?;
         }
         let sponsor = member.did;
@@ -178,12 +178,20 @@ impl Home {
         for terms in &mut groups {
             terms.suspended = self.reader_for(terms).is_none();
         }
-        Ok(SignUps { groups })
+        let hourly = self.db.read(sign_ups::hourly).await?;
+        Ok(SignUps { groups, hourly })
+    }
+
+    pub(crate) async fn limit_sign_ups(&self, hourly: u32) -> Result<SignUps, Error> {
+        self.db
+            .write(move |db| sign_ups::set_hourly(db, hourly))
+            .await?;
+        self.sign_ups().await
     }
 
     /// A member here whose view tells which of a group's invites are in force. Members come and go, so it is
     /// whoever can read the group now.
-    fn reader_for(&self, terms: &SignUpTerms) -> Option<Did> {
+    pub(super) fn reader_for(&self, terms: &SignUpTerms) -> Option<Did> {
         let mut link = self.link.lock();
         let mut all = Vec::from_iter(link.acting_in(terms.group));
         let inside = all.first().copied();
@@ -195,7 +203,7 @@ impl Home {
     }
 
     pub(crate) async fn remove_sign_up(&self, name: &str) -> Result<SignUps, Error> {
-        let did = self.member(Some(name)).await?.did;
+        let did = self.members.member(Some(name)).await?.did;
         let begin = move |db: &_| removals::begin(db, &did);
         if !self.db.write_urgently(begin).await? {
             return Err(Error::Invalid(format!(
@@ -217,8 +225,8 @@ impl Home {
         let terms = self.db.read(move |db| sign_ups::terms(db, group)).await?;
         let terms = terms.filter(|it| it.people > 0).ok_or_else(closed)?;
         let reader = self.reader_for(&terms).ok_or_else(closed)?;
-        let reader = self.member(Some(reader.as_str())).await?;
-        let visit = self.visit(&reader, group, CONFIRM_PATIENCE).await;
+        let reader = self.members.member(Some(reader.as_str())).await?;
+        let visit = self.views.visit(&reader, group, CONFIRM_PATIENCE).await;
         let mut link = self.link.lock();
         let now_ms = link.host_time_ms();
         let core = match visit.and_then(|visit| visit.view(&mut link)) {
@@ -256,27 +264,29 @@ impl Home {
                 Some(format!("sign-up {} {} {step}", member.did, code.invite)),
             );
             edits.push(
-                self.write(
-                    &member,
-                    WriteOnce {
-                        group,
-                        change,
-                        once,
-                    },
-                )
-                .await?
-                .edits[0]
+                self.writes
+                    .write(
+                        &member,
+                        WriteOnce {
+                            group,
+                            change,
+                            once,
+                        },
+                    )
+                    .await?
+                    .edits[0]
                     .id,
             );
         }
-        self.settle(
-            &member,
-            Settle {
-                edits,
-                wait_ms: JOINING_MS,
-            },
-        )
-        .await?;
+        self.writes
+            .settle(
+                &member,
+                Settle {
+                    edits,
+                    wait_ms: JOINING_MS,
+                },
+            )
+            .await?;
         self.begin_session(member.did).await
     }
 
@@ -288,19 +298,8 @@ impl Home {
             proof,
             grant,
         } = newcomer;
-        let (did, code) = (proof.signer(&self.site)?, read_code(invite)?);
-        let (seed, grant) = (
-            self.site.challenges.device(&proof.challenge),
-            Some(signature(grant)?),
-        );
-        let device = Device {
-            author: did,
-            key: seed.key(),
-            grant,
-        };
-        if !grant_claim(&did, device.key.public(), grant)?.is_some_and(|it| it.holds()) {
-            return Err(forged());
-        }
+        let ((device, seed), code) = (proof.granted_device(&self.site, grant)?, read_code(invite)?);
+        let did = device.author;
         let naming = Action::SetName { name: name.clone() };
         if name.is_empty() || naming.is_blank() || name.len() > limits::DISPLAY_NAME_BYTES {
             return Err(Error::Invalid(
@@ -319,8 +318,8 @@ impl Home {
             true => None,
             false => Some(self.invite_in_force(&code).await?.1),
         };
-        let _admitting = self.admitting.lock().await;
-        let here = self.members.read().get(did.as_str()).cloned();
+        let _admitting = self.members.admitting.lock().await;
+        let here = self.members.roster.read().get(did.as_str()).cloned();
         self.site
             .challenges
             .spend(&proof.challenge, hearth_client::now_ms())?;
@@ -335,6 +334,7 @@ impl Home {
                 .await?;
         }
         let settled = self
+            .members
             .settle_in(local_name(name, &did), device, vec![seed])
             .await;
         if settled.is_err() {

@@ -68,7 +68,7 @@ pub(in crate::web) struct Group<'a> {
 impl Look<'_> {
     /// Someone's display name in a group, or else their tag.
     pub(in crate::web) fn name_in(&self, group: GroupId, did: &Did) -> String {
-        let mut link = self.home.link.lock();
+        let mut link = self.app.link.lock();
         let (mut names, complete) = held_names(&mut link, group, &self.me.did, &[*did]);
         self.note_loading(!complete && link.trouble().is_none());
         names.remove(did).unwrap_or_else(|| Group::tag(did).into())
@@ -77,7 +77,7 @@ impl Look<'_> {
     /// Someone's row in a group. Unless it is on a page that is held, the host is asked for their number.
     pub(super) fn row_in(&self, group: GroupId, did: Did) -> Option<Seated> {
         let (held, known) = {
-            let mut link = self.home.link.lock();
+            let mut link = self.app.link.lock();
             let view = link.view_for(group, &self.me.did)?;
             let held = held_rows(view).find(|(_, row)| row.did == did);
             (
@@ -102,8 +102,8 @@ impl Look<'_> {
             limit: Some(1),
         };
         let name = format!("number {group} {did}");
-        let number = self.fetch(name, known.into(), async move |home, me| {
-            let reply = home.call(&me.device, request).await.ok();
+        let number = self.fetch(name, known.into(), async move |app, me| {
+            let reply = app.link.call(&me.device, request).await.ok();
             Ok(reply.and_then(|reply| Some(reply.members.first()?.number)))
         });
         number?.ok()?
@@ -111,7 +111,7 @@ impl Look<'_> {
 
     /// Whether these pages of a group are held. If not, they are asked for.
     pub(super) fn load(&self, group: GroupId, keys: &[PageKey]) -> bool {
-        let mut link = self.home.link.lock();
+        let mut link = self.app.link.lock();
         let held = link.client().load(group, keys);
         self.note_loading(!held && link.trouble().is_none());
         held
@@ -126,7 +126,7 @@ impl Look<'_> {
             confirmed,
         };
         let (as_of, seat, now_ms) = {
-            let mut link = self.home.link.lock();
+            let mut link = self.app.link.lock();
             if self.tab.has_forgotten(&mut link, Some(id)) {
                 return None;
             }
@@ -137,15 +137,15 @@ impl Look<'_> {
         };
         let settled = as_of.is_ok() && seat.kept;
         let visited = (!settled).then(|| {
-            self.fetch(format!("visit {id}"), seat.since, async move |home, me| {
-                home.visit(&me, id, CONFIRM_PATIENCE).await.map(drop)
+            self.fetch(format!("visit {id}"), seat.since, async move |app, me| {
+                app.views.visit(&me, id, CONFIRM_PATIENCE).await.map(drop)
             })
         });
         // Someone who founded a group has an outlook on it even after they are shut out.
         if let Err(refusal @ Error::Forbidden(_)) = as_of {
             return Some(Err(visited?.map(|_| refusal)?));
         }
-        let core = match self.home.outlook(member, id).await {
+        let core = match self.app.views.outlook(member, id).await {
             Ok(Some(core)) => core,
             Ok(None) => return Some(Err(visited??.err().or(as_of.err())?)),
             Err(error) => return Some(Err(error)),
@@ -157,7 +157,7 @@ impl Look<'_> {
         };
         let did = member.did;
         let in_sight = move |db: &_| crate::store::unconfirmed::in_sight(db, &did, id);
-        let unconfirmed = match self.home.db.read(in_sight).await {
+        let unconfirmed = match self.app.db.read(in_sight).await {
             Ok(unconfirmed) => unconfirmed,
             Err(error) => return Some(Err(error)),
         };
@@ -186,7 +186,7 @@ impl Look<'_> {
 impl Group<'_> {
     /// Reads the view, if the member may still see it.
     pub(in crate::web) fn view<T>(&self, read: impl FnOnce(&View) -> Option<T>) -> Option<T> {
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         read(link.view_for(self.id, &self.look.me.did)?)
     }
 
@@ -214,8 +214,8 @@ impl Group<'_> {
     pub(in crate::web) fn directory(&self) -> Option<Result<Arc<Directory>, Error>> {
         let (id, known) = (self.id.to_string(), self.core.known.into());
         self.look
-            .fetch(format!("directory {id}"), known, async move |home, me| {
-                home.directory(&me, &id).await.map(Arc::new)
+            .fetch(format!("directory {id}"), known, async move |app, me| {
+                app.views.directory(&me, &id).await.map(Arc::new)
             })
     }
 

@@ -125,7 +125,7 @@ impl Mentions<'_> {
         let (me, group) = (self.look.me.did, self.group);
         let standing = self
             .look
-            .home
+            .app
             .link
             .lock()
             .seat(group, &me)
@@ -143,7 +143,7 @@ impl Mentions<'_> {
             return Some(powers.clone());
         }
         let (number, _) = self.look.row_in(self.group, did)?;
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         let powers = Powers::of(link.view_for(self.group, &self.look.me.did)?, number)?;
         found.powers.insert(did, (number, powers.clone()));
         Some(powers)
@@ -153,7 +153,7 @@ impl Mentions<'_> {
     fn review_powers(&self, found: &mut Found) {
         let pages = HashSet::<_>::from_iter(found.powers.values().map(|it| PageKey::member(it.0)));
         self.look.load(self.group, &Vec::from_iter(pages));
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         let Some(view) = link.view_for(self.group, &self.look.me.did) else {
             return;
         };
@@ -197,7 +197,7 @@ impl Mentions<'_> {
     }
 
     fn role_names(&self) -> Option<Vec<String>> {
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         let core = link.view_for(self.group, &self.look.me.did)?.core()?;
         Some(core.roles.iter().map(|it| it.spec.name.clone()).collect())
     }
@@ -205,7 +205,7 @@ impl Mentions<'_> {
     /// The names that begin with the member's `own`, and whether no more are on their way.
     fn rivals(&self, own: &str, rivals: &mut Rivals) -> Option<(Vec<String>, bool)> {
         let (group, did) = (self.group, &self.look.me.did);
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         let view = link.view_for(group, did)?;
         if std::mem::replace(&mut rivals.of, (view.epoch(), own.into())) != rivals.of {
             rivals.pages.clear();
@@ -229,7 +229,7 @@ impl Mentions<'_> {
             rows.shrink_to_fit();
             rivals.pages.insert(key.path(), (seq, rows));
         }
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         let core = link.view_for(group, did)?.core()?;
         let rows = rivals.pages.values().flat_map(|it| &it.1);
         let shown = rows.filter(|row| core.hides(&row.did).is_none());

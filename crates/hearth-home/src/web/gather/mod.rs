@@ -22,7 +22,7 @@ pub(super) use self::group::{Group, Office, Seated};
 pub(super) use self::mentions::{Found, Mentions};
 pub(super) use self::own::{LISTED, OwnEdit};
 pub(super) use self::posts::{Body, Shown};
-pub(super) use self::search::{FOUND, Matches, Query, Results, Sweep};
+pub(super) use self::search::{FOUND, Results};
 pub(super) use self::subject::Subject;
 pub(super) use self::thread::Replies;
 pub(super) use self::unread::{Reading, Unread};
@@ -30,12 +30,12 @@ use super::html::stand_in;
 use super::place::Place;
 use super::tab::Tab;
 use crate::Error;
-use crate::home::Home;
 use crate::members::Member;
+use crate::web::App;
 
 /// One rendering, for one member.
 pub(super) struct Look<'a> {
-    pub(super) home: &'a Arc<Home>,
+    pub(super) app: &'a Arc<App>,
     pub(super) me: &'a Arc<Member>,
     pub(super) tab: &'a Tab,
     pub(super) place: Place,
@@ -47,14 +47,14 @@ pub(super) struct Look<'a> {
 
 impl<'a> Look<'a> {
     pub(super) fn new(
-        home: &'a Arc<Home>,
+        app: &'a Arc<App>,
         me: &'a Arc<Member>,
         tab: &'a Tab,
         place: Place,
         watching: bool,
     ) -> Self {
         Self {
-            home,
+            app,
             me,
             tab,
             place,
@@ -100,12 +100,12 @@ impl<'a> Look<'a> {
         &self,
         name: String,
         version: u64,
-        work: impl FnOnce(Arc<Home>, Arc<Member>) -> F,
+        work: impl FnOnce(Arc<App>, Arc<Member>) -> F,
     ) -> Option<Result<T, Error>>
     where
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        let work = work(self.home.clone(), self.me.clone());
+        let work = work(self.app.clone(), self.me.clone());
         let result = self.tab.fetch(name, version, work);
         self.note_loading(result.is_none());
         result

@@ -7,11 +7,11 @@ use hearth_core::wire::PostStatus;
 use hearth_core::{Action, Content, Did, EditId, GroupId, PostUri, Seq};
 use rusqlite::Connection;
 
-use super::search::Sieve;
-use super::{FOUND, Group, Look, Query, Shown, Subject};
+use super::{FOUND, Group, Look, Shown, Subject};
 use crate::Error;
 use crate::api::{EditState, FileInfo, Status};
-use crate::home::now_us;
+use crate::clock::now_us;
+use crate::search::{Folding, Words};
 use crate::store::edits::{self, Stored};
 use crate::store::recovered::{self, Recovered};
 use crate::store::{records, searching, web};
@@ -96,7 +96,7 @@ impl Look<'_> {
             }
             Ok(retracted)
         };
-        self.home.db.read(find).await
+        self.app.db.read(find).await
     }
 
     /// The newest edits that are pending, or rejected and not yet dealt with.
@@ -135,7 +135,7 @@ impl Look<'_> {
                 web::count_rejected(db, &did)?,
             ))
         };
-        self.home.db.read(both).await
+        self.app.db.read(both).await
     }
 
     /// A page of those edits: the rejected and then the pending, each oldest first.
@@ -148,7 +148,7 @@ impl Look<'_> {
     /// What the member has done in a group, besides posting, that a view at `seq` does not show.
     pub(super) async fn ahead(&self, group: GroupId, seq: Seq) -> Result<Vec<Ahead>, Error> {
         let did = self.me.did;
-        let both = self.home.db.read(move |db| {
+        let both = self.app.db.read(move |db| {
             // An edit that is saved between the two reads is in both.
             let pending = web::pending_acts(db, &did, group)?;
             let saved = web::saved_lately(db, &did, group)?.into_iter();
@@ -169,7 +169,7 @@ impl Look<'_> {
     pub(in crate::web) async fn disowned(&self) -> Result<(Vec<OwnEdit>, usize), Error> {
         let did = self.me.did;
         let mut all = (self
-            .home
+            .app
             .db
             .read(move |db| edits::disowned_retractions(db, &did)))
         .await?;
@@ -190,7 +190,7 @@ impl Look<'_> {
 
     /// A post of the member's whose record is on another device, as far as the view shows it.
     fn in_view(&self, group: GroupId, uri: PostUri) -> Option<(Option<String>, Vec<FileInfo>)> {
-        let mut link = self.home.link.lock();
+        let mut link = self.app.link.lock();
         let view = link.view_for(group, &self.me.did)?;
         let post = view.post(place_in(view, uri.post)?).ok()??;
         let body = post
@@ -230,25 +230,25 @@ impl Look<'_> {
     pub(in crate::web) async fn records(
         &self,
         group: Option<GroupId>,
-        query: &Query,
+        words: &Words,
         skip: u32,
     ) -> Result<(Vec<OwnEdit>, Option<u32>), Error> {
-        let version = self.home.db.read(searching::version).await?;
-        let (did, mut sieve) = (self.me.did, Sieve::new(query));
-        let fit = move |body: &[u8]| sieve.matches(body);
+        let version = self.app.db.read(searching::version).await?;
+        let (did, sought, mut folding) = (self.me.did, words.clone(), Folding::default());
+        let fit = move |body: &[u8]| sought.are_in(&folding.of_body(body));
         let page = move |db: &_| searching::with_records(db, &did, group, fit, (skip, FOUND));
-        let asked = (group, query.clone(), skip, version);
+        let asked = (group, words.clone(), skip, version);
         let ids = self
             .tab
             .own_matches
-            .of(asked, self.home.db.read(page))
+            .of(asked, self.app.db.read(page))
             .await?;
         let same = ids.clone();
         let get_recovered = move |db: &_| {
             let get = |id| recovered::get(db, &did, id).transpose();
             same.into_iter().filter_map(get).collect()
         };
-        let recovered: Vec<_> = self.home.db.read(get_recovered).await?;
+        let recovered: Vec<_> = self.app.db.read(get_recovered).await?;
         let get = move |db: &_| {
             ids.iter()
                 .filter_map(|id| edits::get(db, *id).transpose())
@@ -264,7 +264,7 @@ impl Look<'_> {
         &self,
         select: impl FnOnce(&Connection) -> Result<Vec<Stored>, Error> + Send + 'static,
     ) -> Result<Vec<OwnEdit>, Error> {
-        let found = self.home.db.read(move |db| {
+        let found = self.app.db.read(move |db| {
             let with_record = |stored: Stored| {
                 let resent = match stored.uri() {
                     Some(uri) if uri.post == stored.id() => stored.resent,
@@ -290,7 +290,7 @@ impl Look<'_> {
             // A post that stands needs no names, and most edits are such.
             let core = (record.is_none() || !stored.stands()).then(|| {
                 &*cores.entry(group).or_insert_with(|| {
-                    let mut link = self.home.link.lock();
+                    let mut link = self.app.link.lock();
                     link.view_for(group, &self.me.did)?.core().cloned()
                 })
             });
@@ -302,7 +302,7 @@ impl Look<'_> {
             OwnEdit {
                 may_gain_readers: was_for_members || stored.is_stopped() || !stored.guards.is_empty(),
                 is_shut_out: matches!(action, Action::Post { channel, .. } if is_closed(channel) == Some(true)),
-                state: self.home.link.lock().state_of(&stored),
+                state: self.app.link.lock().state_of(&stored),
                 files: FileInfo::all_of(record.as_ref().map(|record| &record.bytes[..])),
                 text: record.and_then(|record| text_of(&record.bytes)),
                 action: stored.edit.action,
@@ -341,7 +341,7 @@ impl Group<'_> {
     pub(in crate::web) async fn count_pending(&self) -> Result<usize, Error> {
         let (did, group) = (self.look.me.did, self.id);
         let count = move |db: &_| web::count_pending_in(db, &did, group, LISTED);
-        self.look.home.db.read(count).await
+        self.look.app.db.read(count).await
     }
 
     /// The text of the last revision of a post that is pending, or saved past the view.

@@ -11,7 +11,7 @@ use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
 use super::Group;
 use crate::Error;
 use crate::api::Post;
-use crate::following::VIEW_BODY_BYTES;
+use crate::link::VIEW_BODY_BYTES;
 use crate::store::{records, web};
 use crate::web::place::Page;
 
@@ -108,7 +108,7 @@ impl Group<'_> {
                 let (wrapper, mark) = view.marked(at).ok()??;
                 Some((view.post(at).ok()??, wrapper.showable(mark, view.core()?)))
             })?;
-            let mut link = self.look.home.link.lock();
+            let mut link = self.look.app.link.lock();
             let is_missing = post.status == PostStatus::Unavailable
                 && !link.client().is_barred(self.id, &post.uri);
             let is_sought = content
@@ -124,7 +124,7 @@ impl Group<'_> {
 
     pub(super) fn held(&self, channel: ChannelNo, indexes: Range<u32>) -> Vec<Held> {
         let (before, limit) = (Some(indexes.end), indexes.len() as u32);
-        let mut link = self.look.home.link.lock();
+        let mut link = self.look.app.link.lock();
         let online = link.trouble().is_none();
         let Some(client) = link.client_for(self.id, &self.look.me.did) else {
             return Vec::new();
@@ -143,7 +143,7 @@ impl Group<'_> {
     }
 
     pub(super) async fn show(&self, held: Vec<Held>) -> Result<Vec<Shown>, Error> {
-        let (home, did, group) = (self.look.home, self.look.me.did, self.id);
+        let (app, did, group) = (self.look.app, self.look.me.did, self.id);
         let (about, posts): (Vec<_>, Vec<_>) = (held.into_iter())
             .map(|(channel, post, loading)| ((channel, loading), post))
             .unzip();
@@ -152,7 +152,7 @@ impl Group<'_> {
         }
         let own = posts.iter().map(|post| post.uri);
         let own: Vec<_> = own.filter(|uri| uri.owner == did).collect();
-        let erased = home.db.read(move |db| {
+        let erased = app.db.read(move |db| {
             let mut erased = HashMap::new();
             for uri in own {
                 if records::is_retracted(db, group, &uri)? {
@@ -161,7 +161,7 @@ impl Group<'_> {
             }
             Ok(erased)
         });
-        let (posts, erased) = tokio::try_join!(home.shown(group, &did, posts), erased)?;
+        let (posts, erased) = tokio::try_join!(app.views.shown(group, &did, posts), erased)?;
         // A moderator must be able to judge a reported post, whoever wrote it.
         let is_judging = self.look.place.page == Some(Page::Reports);
         let blocked = self.look.tab.reading.blocked();

@@ -47,7 +47,14 @@ impl Subject {
             | Action::Pin { post: it, .. }
             | Action::MovePin { post: it, .. }
             | Action::Unpin { post: it, .. } => Self::Made(it),
-            _ => return None,
+            Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::Prove { .. } => return None,
         })
     }
 }

@@ -25,10 +25,10 @@ use super::tally::{COUNTED, Count, Tally};
 use super::watch::{Lacks, SCANNED, Watch, is_for, wrapper};
 use crate::Error;
 use crate::api::NotifyLevel;
-use crate::home::Home;
 use crate::store::blocks;
 use crate::store::notify_levels::{self, Levels};
 use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
+use crate::web::App;
 
 /// How often read marks are written, while a channel is busy.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -71,7 +71,7 @@ impl Unread {
 
 /// How far one tab's member has read.
 pub(in crate::web) struct Reading {
-    home: Arc<Home>,
+    app: Arc<App>,
     did: Did,
     state: Mutex<State>,
 }
@@ -148,9 +148,9 @@ pub(in crate::web) struct Backlog {
 }
 
 impl Reading {
-    pub(in crate::web) fn new(home: Arc<Home>, did: Did) -> Self {
+    pub(in crate::web) fn new(app: Arc<App>, did: Did) -> Self {
         let state = Mutex::default();
-        Self { home, did, state }
+        Self { app, did, state }
     }
 
     /// Takes in what other tabs have read, and tells them what this one has.
@@ -164,7 +164,7 @@ impl Reading {
                 notify_levels::of(db, &did)?,
             ))
         };
-        let (mut marks, mut replies, blocked, levels) = self.home.db.read(read).await?;
+        let (mut marks, mut replies, blocked, levels) = self.app.db.read(read).await?;
         let mut state = self.state.lock();
         if blocked != state.blocked {
             state.watches.clear();
@@ -184,7 +184,7 @@ impl Reading {
         if !(state.unsaved.is_empty() && state.unsaved_replies.is_empty()) {
             state.saved_at = Some(Instant::now());
             let (db, did, marks) = (
-                self.home.db.clone(),
+                self.app.db.clone(),
                 self.did,
                 std::mem::take(&mut state.unsaved),
             );
@@ -205,7 +205,7 @@ impl Reading {
         read: Option<u32>,
         at_end: bool,
     ) -> Option<Backlog> {
-        let mut link = self.home.link.lock();
+        let mut link = self.app.link.lock();
         let view = link.view_for(channel.0, &self.did)?;
         let (epoch, state) = (view.epoch()?, &mut *self.state.lock());
         let mark = state.mark(view, channel, count, &mut Vec::new());
@@ -263,7 +263,7 @@ impl Reading {
 
     /// These posts of a channel are in sight, in a thread or because the member has gone to them.
     pub(in crate::web) fn see(&self, channel: Channel, indexes: impl Iterator<Item = u32>) {
-        let mut link = self.home.link.lock();
+        let mut link = self.app.link.lock();
         let view = link.view_for(channel.0, &self.did);
         let (Some(epoch), state) = (view.and_then(View::epoch), &mut *self.state.lock()) else {
             return;
@@ -369,7 +369,7 @@ impl Look<'_> {
     pub(in crate::web) fn unread(&self, group: GroupId) -> Vec<Unread> {
         let mentions = &self.mentions(group);
         let (did, names) = (self.me.did, mentions.version());
-        let mut link = self.home.link.lock();
+        let mut link = self.app.link.lock();
         let Some(view) = link.view_for(group, &did) else {
             return Vec::new();
         };

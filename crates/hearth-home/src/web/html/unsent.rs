@@ -5,8 +5,9 @@ use maud::{Markup, html};
 
 use super::post::{clipped, header};
 use super::{Call, avatar, files, icon, markdown, time};
+use crate::accepting::action_name;
 use crate::api::{Change, Dismiss, Resend, Status};
-use crate::views::intents::{about, action_name, intent};
+use crate::views::intents::{about, intent};
 use crate::web::gather::{Group, LISTED, OwnEdit, Subject};
 use crate::web::place::{Page, Place};
 

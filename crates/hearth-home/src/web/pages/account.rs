@@ -14,9 +14,9 @@ use crate::web::sessions::now_ms;
 pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
     let did = look.me.did;
     let read = move |db: &_| Ok((passkeys::of(db, &did)?, rooms::of(db, &did)?));
-    let (passkeys, room) = look.home.db.read(read).await?;
+    let (passkeys, room) = look.app.db.read(read).await?;
     let browsers = look
-        .home
+        .app
         .db
         .read(move |db| pushes::of(db, &did, now_ms()))
         .await?;
@@ -36,7 +36,7 @@ pub(super) async fn cards(look: &Look<'_>) -> Result<Markup, Error> {
 fn notifications(look: &Look, is_notified: bool) -> Markup {
     html! {
         p.muted { "This browser can tell you of mentions, replies and announcements while the app is closed. The bell over a channel asks for more, or for nothing. A notification names the group and the channel, and has nothing of the post." }
-        @if look.home.site.has_proxy() {
+        @if look.app.site.has_proxy() {
             div.row {
                 button.button #push-on type="button" data-sender=(Sender::of(look.me).public_key()) { "Notify me here" }
                 @if is_notified { button.button #push-off type="button" { "Stop notifying me here" } }
@@ -48,7 +48,7 @@ fn notifications(look: &Look, is_notified: bool) -> Markup {
 
 /// Their name is one that a view happens to hold.
 fn blocked_row(look: &Look, did: Did) -> Markup {
-    let mut link = look.home.link.lock();
+    let mut link = look.app.link.lock();
     let name = link.visible(&look.me.did).into_iter().find_map(|group| {
         let names = link
             .view_for(group, &look.me.did)?
@@ -90,7 +90,7 @@ fn signing_in(passkeys: &[(String, u64)]) -> Markup {
 /// For a member who signed up on someone else's server.
 fn lodging(look: &Look, room: &rooms::Room) -> Markup {
     let mib = |bytes: u64| format!("{:.1}", bytes as f64 / f64::from(1 << 20));
-    let server = look.home.link.lock().servers().into_iter().next();
+    let server = look.app.link.lock().servers_for_others().into_iter().next();
     html! {
         p { "You have used " (mib(room.used())) " of your " (mib(room.limit)) " MiB here." }
         p.muted { "Whoever runs this server can read what you can, and could write as you. They do not have your recovery phrase, so you can always leave and shut this server out." }

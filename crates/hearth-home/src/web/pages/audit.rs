@@ -19,8 +19,8 @@ pub(super) fn pane(group: &Group) -> Pane {
         limit: ACTS,
     };
     let name = format!("audit {} {:?}", group.id, request.before);
-    let audit = group.look.fetch(name, group.as_of.seq, async |home, me| {
-        home.audit(&me, request).await
+    let audit = group.look.fetch(name, group.as_of.seq, async |app, me| {
+        app.views.audit(&me, request).await
     });
     let content = fetched(audit, |audit| {
         html! {

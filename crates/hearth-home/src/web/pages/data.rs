@@ -9,20 +9,24 @@ use crate::api::{
     AddGuardedPeer, Change, DecideRetractions, Devices, Export, FindDevices, GroupSummary,
     PeerKind, PeerList, RemovePeer, Resend, RetractAll, RevokeDevice, SyncPeers,
 };
+use crate::search::Words;
 use crate::store::rooms;
-use crate::web::gather::{Look, OwnEdit, Query};
+use crate::web::gather::{Look, OwnEdit};
 use crate::web::html::{Call, PUNCTUATION, card, counted, field, search_box, time, unsent};
 use crate::web::place::{Page, Place};
 use crate::web::questions::RETRACT;
 
 pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
-    let (home, me) = (look.home, look.me);
-    let (known, others, (disowned, count)) =
-        tokio::try_join!(home.devices(me), home.list_peers(me), look.disowned())?;
-    let only_here = home.phrase_state(me).await?.only_here;
+    let (app, me) = (look.app, look.me);
+    let (known, others, (disowned, count)) = tokio::try_join!(
+        app.owning.devices(me),
+        app.peers.list_peers(me),
+        look.disowned()
+    )?;
+    let only_here = app.owning.phrase_state(me).await?.only_here;
     // Someone who signed up from a link cannot run commands here.
     let did = me.did;
-    let has_shell = home.db.read(move |db| rooms::of(db, &did)).await?.is_none();
+    let has_shell = app.db.read(move |db| rooms::of(db, &did)).await?.is_none();
     let records = html! {
         p { "You are " code #did { (me.did) } }
         @if only_here { p { "If this computer is lost, so is your identity. Run " code { "hearth key phrase" } " and write the words down." } }
@@ -36,15 +40,15 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         (card("Records", records))
         @if count > 0 { div #disowned { (card("Retractions by a revoked device", retractions(&disowned, count, groups))) } }
         (account::cards(look).await?)
-        (card("Devices", devices(&known, home.identity(me).root_key_here, has_shell)))
-        (card("Peers", peers(&others, home.peer_address(me).ok().map(|it| it.address))))
+        (card("Devices", devices(&known, app.members.identity(me).root_key_here, has_shell)))
+        (card("Peers", peers(&others, app.peers.peer_address(me).ok().map(|it| it.address))))
         (card("Retract everything", retract_all(groups)))
     };
     Ok(Pane::sheet("file", "My data", content))
 }
 
 pub(super) async fn records(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Error> {
-    let (query, skip) = (Query::new(&look.place.q), look.place.start().unwrap_or(0));
+    let (query, skip) = (Words::new(&look.place.q), look.place.start().unwrap_or(0));
     let (found, next) = look.records(None, &query, skip).await?;
     let list = html! {
         div {

@@ -46,8 +46,8 @@ fn find(look: &Look) -> Markup {
         awaiting: false,
     };
     let name = format!("find {request:?}");
-    let found = look.fetch(name, 0, async |home, me| {
-        home.find_groups(&me, FindGroups(request)).await
+    let found = look.fetch(name, 0, async |app, me| {
+        app.views.find_groups(&me, FindGroups(request)).await
     });
     html! {
         (search_box("Search by name or topic"))

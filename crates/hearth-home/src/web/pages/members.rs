@@ -6,7 +6,8 @@ use maud::{Markup, html};
 
 use super::{Pane, pager};
 use crate::api::Change;
-use crate::web::gather::{Group, Query, Seated, Subject};
+use crate::search::Words;
+use crate::web::gather::{Group, Seated, Subject};
 use crate::web::html::{Call, avatar, card, counted, fetched, search_box, time, unsent};
 
 /// Requests shown: the oldest.
@@ -15,7 +16,7 @@ const REQUESTS: usize = 50;
 pub(super) fn pane(group: &Group) -> Pane {
     let (waiting, query) = (
         group.core.door.requests.len(),
-        Query::new(&group.look.place.q),
+        Words::new(&group.look.place.q),
     );
     let content = html! {
         (search_box("Search by name or DID"))

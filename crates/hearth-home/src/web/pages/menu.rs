@@ -57,7 +57,7 @@ pub(super) async fn menu(
             let id = group.id;
             let reports = match group.may(Permission::Hide) {
                 true => Some(
-                    look.home
+                    look.app
                         .db
                         .read(move |db| complaints::count(db, id))
                         .await?,
@@ -66,7 +66,7 @@ pub(super) async fn menu(
             };
             group_side(group, place, listed.map_or(&[], |at| &unread[at]), reports)
         }
-        None => own_side(look, place, &look.home.spoken_name(look.me).await?),
+        None => own_side(look, place, &look.app.spoken_name(look.me).await?),
     };
     let markup = html! {
         div #menu .open[place.menu] { (look.part("rail", rail)) (look.part("side", side)) }

@@ -70,13 +70,13 @@ pub(super) async fn render(look: &Look<'_>) -> Rendered {
 
 async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     look.tab.reading.refresh().await?;
-    let mut groups = look.home.groups(look.me).await?.groups;
+    let mut groups = look.app.views.groups(look.me).await?.groups;
     // Those that the member cannot see come last.
     groups.sort_by_key(|it| it.name.is_none());
-    look.home.recall_names(look.me, &mut groups).await?;
+    look.app.views.recall_names(look.me, &mut groups).await?;
     // One that is forgotten is offered only for retracting from.
     let mut followed = groups.clone();
-    followed.retain(|it| look.home.link.lock().follows(it.group, &look.me.did));
+    followed.retain(|it| look.app.link.lock().follows(it.group, &look.me.did));
     let mut place = look.place.clone();
     if place.page.is_none() {
         place.group = place.group.or(followed.first().map(|first| first.group));

@@ -20,7 +20,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
     let (unsaved, mut saved) = tokio::try_join!(look.outbox(skip), look.newest_saved())?;
     saved.reverse();
     let trouble = look
-        .home
+        .app
         .link
         .lock()
         .trouble()

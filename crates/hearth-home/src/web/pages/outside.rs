@@ -92,7 +92,7 @@ pub(super) async fn pane(
     why: Option<Error>,
 ) -> Result<Pane, Error> {
     let (stands, awaits_admission) = {
-        let mut link = look.home.link.lock();
+        let mut link = look.app.link.lock();
         let stands = link.seat(id, &look.me.did).and_then(|seat| seat.standing);
         (stands, link.awaits_admission(id, &look.me.did))
     };

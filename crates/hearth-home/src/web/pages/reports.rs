@@ -17,7 +17,7 @@ const REPORTS: usize = 20;
 pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
     let (id, limit) = (group.id, REPORTS * usize::from(group.may(Permission::Hide)));
     let oldest = move |db: &_| complaints::oldest(db, id, limit);
-    let mut queue = group.look.home.db.read(oldest).await?;
+    let mut queue = group.look.app.db.read(oldest).await?;
     queue.truncate(group.room_at(queue.iter().map(|it| it.at)));
     let posts = group
         .posts_at(Vec::from_iter(queue.iter().map(|it| it.at)))

@@ -4,64 +4,96 @@ use maud::{Markup, html};
 
 use super::{Pane, pager};
 use crate::Error;
-use crate::web::gather::{Group, Query, Results};
+use crate::api::Coverage;
+use crate::search::Query;
+use crate::web::gather::{Group, Results};
 use crate::web::html::post::excerpt;
-use crate::web::html::{card, counted, empty, search_box, unsent};
+use crate::web::html::{card, counted, empty, search_box, time, unsent};
+
+const ABOUT: &str = "Find posts by any words or parts of words, in their texts or their files' names. \
+                     Add from:name or in:channel to narrow it.";
 
 pub(super) async fn pane(group: &Group<'_>) -> Result<Pane, Error> {
     let query = Query::new(&group.look.place.q);
-    let about = "Search begins with what your server holds: the newest posts, those that you scrolled \
-                 back to, and all that you wrote. It can then go on into older posts.";
-    let results = if query.is_empty() {
-        empty("search", "Search this group", about)
-    } else {
-        let skip = group.look.place.start().unwrap_or(0);
-        let results = group.search(&query, skip).await?;
-        let found = &results.posts;
-        let (mut own, _) = group.look.records(Some(group.id), &query, 0).await?;
-        own.retain(|edit| skip == 0 && found.iter().all(|it| Some(it.post.uri) != edit.state.uri));
-        let heading = match (skip, results.next) {
-            (0, None) => counted(found.len(), "post", "posts"),
-            (0, _) => format!("The newest {}", counted(found.len(), "post", "posts")),
-            _ => counted(found.len(), "older post", "older posts"),
-        };
-        html! {
-            (reach(group, &results))
-            @if found.is_empty() && own.is_empty() && !results.is_sweeping {
-                (empty("search", "Nothing found", "None of the posts that were searched has all these words."))
-            }
-            @if !found.is_empty() {
-                (card(&heading, html! { div { @for shown in found { (excerpt(group, shown, html! {})) } } }))
-            }
-            (pager(group.look, results.next))
-            @if !own.is_empty() {
-                (card("In your own records", html! { div { @for edit in &own { (unsent::record(edit, "", html! {})) } } }))
-            }
-        }
+    let content = html! {
+        (search_box("Search for words"))
+        @if query.is_empty() { (empty("search", "Search this group", ABOUT)) } @else { (found(group, &query).await?) }
     };
-    let content = html! { (search_box("Search for words")) (results) };
     Ok(Pane::sheet("search", "Search", content))
 }
 
-/// How far the search has looked, and the way further.
-fn reach(group: &Group, results: &Results) -> Markup {
-    let is_all = results.total.is_some_and(|total| results.searched >= total);
+async fn found(group: &Group<'_>, query: &Query) -> Result<Markup, Error> {
+    let before = group.look.place.start();
+    let results = group.search(query, before).await;
+    let posts = results.iter().flatten().flat_map(|it| &it.posts);
+    let mut own = Vec::new();
+    if before.is_none() && !query.is_narrowed() && results.is_some() {
+        (own, _) = group.look.records(Some(group.id), &query.words, 0).await?;
+        own.retain(|edit| posts.clone().all(|it| Some(it.post.uri) != edit.state.uri));
+    }
+    Ok(html! {
+        @match &results {
+            None => div #reach .row role="status" { small { "Searching…" } },
+            Some(Err(Error::NotFound(why))) => (empty("search", "Nothing found", advice(why))),
+            Some(Err(error)) => (empty("search", "The group cannot be searched now", advice(&error.to_string()))),
+            Some(Ok(results)) => (listed(group, results, before.is_none(), own.is_empty())),
+        }
+        @if !own.is_empty() {
+            (card("In your own records", html! { div { @for edit in &own { (unsent::record(edit, "", html! {})) } } }))
+        }
+    })
+}
+
+/// An error as a sentence, without the command that it suggests.
+fn advice(why: &str) -> String {
+    let mut letters = why.split(';').next().unwrap_or(why).chars();
+    let first = letters.next().into_iter().flat_map(char::to_uppercase);
+    first.chain(letters).chain(['.']).collect()
+}
+
+fn listed(group: &Group, results: &Results, is_first: bool, is_all: bool) -> Markup {
+    let Results {
+        posts,
+        unshown,
+        next,
+        coverage,
+    } = results;
+    let heading = match (is_first, next) {
+        (true, None) => counted(posts.len(), "post", "posts"),
+        (true, _) => format!("The newest {}", counted(posts.len(), "post", "posts")),
+        _ => counted(posts.len(), "older post", "older posts"),
+    };
+    let is_final =
+        *unshown == 0 && next.is_none() && !coverage.indexing && !group.look.is_loading();
     html! {
         div #reach .row role="status" {
             small.grow {
-                @match results.total {
-                    _ if is_all => "Every post was searched.",
-                    Some(total) => { "Only " (results.searched) " of the group's " (total) " posts were searched." },
-                    None => { "Only the " (results.searched) " posts that your server holds were searched." },
-                }
-                @if results.is_full { " Too many match to list them all; add a word." }
-                @else if results.is_sweeping { " Searching…" }
+                (reach(coverage))
+                @if *unshown > 0 { " " (counted(*unshown, "more post matches", "more posts match")) ", but cannot be fetched now." }
             }
-            @if results.has_further && !(is_all || results.is_full || results.is_sweeping || group.as_of.stale) {
-                button.button.small type="button" data-adjust={ "further=" (group.look.place.further.saturating_add(1)) } {
-                    "Search older posts"
-                }
-            }
+            @if coverage.indexing { progress max="100" value=(coverage.percent) aria-label="Indexing" {} }
+        }
+        @if !posts.is_empty() {
+            (card(&heading, html! { div { @for shown in posts { (excerpt(group, shown, html! {})) } } }))
+        } @else if is_all && is_final {
+            (empty("search", "Nothing found", "None of the posts that were searched has all these words."))
+        }
+        (pager(group.look, *next))
+    }
+}
+
+/// Which posts were searched.
+fn reach(coverage: &Coverage) -> Markup {
+    html! {
+        @match coverage.since {
+            _ if coverage.indexing => { "Your server is indexing this group, and has done " (coverage.percent) "%. More may be found." },
+            Some(_) if coverage.posts == 0 => "Your server has no room for an index, so it searched only the posts that it holds.",
+            Some(since) => { "The group is too large for the index. Posts since " (time(since)) " were searched." },
+            None if coverage.unavailable == 0 => "Every post was searched.",
+            None => "The whole group was searched.",
+        }
+        @if coverage.unavailable > 0 && !coverage.indexing {
+            " That leaves out " (counted(coverage.unavailable, "post whose text", "posts whose texts")) " cannot be had now."
         }
     }
 }

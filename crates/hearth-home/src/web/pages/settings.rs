@@ -103,7 +103,12 @@ fn invites(group: &Group) -> Markup {
         let traced = group.look.fetch(
             format!("invites {id}"),
             group.as_of.seq,
-            async move |home, me| home.show_group(&me, &id).await.map(|info| info.invites),
+            async move |app, me| {
+                app.views
+                    .show_group(&me, &id)
+                    .await
+                    .map(|info| info.invites)
+            },
         );
         if let Some(Ok(traced)) = traced {
             invites.retain_mut(|invite| {

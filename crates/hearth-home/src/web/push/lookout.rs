@@ -16,8 +16,8 @@ use super::retry::{self, Delivery};
 use super::sealing::Sender;
 use super::service;
 use crate::Error;
-use crate::home::Home;
 use crate::store::pushes::{self, Browser, Notified};
+use crate::web::App;
 use crate::web::gather::Look;
 use crate::web::place::Place;
 use crate::web::sessions::now_ms;
@@ -49,22 +49,22 @@ struct Lookout {
 }
 
 /// It ends when the disk fails. The next one finds again what was not told.
-pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
+pub(super) async fn keep(app: Arc<App>, did: Did) -> Result<(), Error> {
     let mut lookout = Lookout {
-        tab: Tab::new(home.clone(), did),
+        tab: Tab::new(app.clone(), did),
         changed: HashMap::new(),
         waiting: HashMap::new(),
     };
     loop {
         let (member, groups) = (
-            home.member(Some(did.as_str())).await?,
-            lookout.stirring(&home),
+            app.members.member(Some(did.as_str())).await?,
+            lookout.stirring(&app),
         );
         let mut rest = REST.0;
         if !groups.is_empty() {
             lookout.tab.reading.refresh().await?;
             let (look, began) = (
-                Look::new(&home, &member, &lookout.tab, Place::default(), false),
+                Look::new(&app, &member, &lookout.tab, Place::default(), false),
                 Instant::now(),
             );
             let mut due = block_in_place(|| newest_alerts(&look, &groups));
@@ -102,8 +102,8 @@ pub(super) async fn keep(home: Arc<Home>, did: Did) -> Result<(), Error> {
 
 impl Lookout {
     /// The member's groups that have changed lately, or have a post to tell of.
-    fn stirring(&mut self, home: &Home) -> Vec<GroupId> {
-        let mut link = home.link.lock();
+    fn stirring(&mut self, app: &App) -> Vec<GroupId> {
+        let mut link = app.link.lock();
         let mut groups = link.visible(&self.tab.did);
         groups.retain(|&group| {
             if link.has_forgotten(group, &self.tab.did) {
@@ -129,7 +129,7 @@ fn newest_alerts(look: &Look, groups: &[GroupId]) -> Notified {
     let mut found = Notified::new();
     for &group in groups {
         let channels = look.unread(group);
-        let epoch = (look.home.link.lock().view_for(group, &look.me.did)).and_then(View::epoch);
+        let epoch = (look.app.link.lock().view_for(group, &look.me.did)).and_then(View::epoch);
         found.extend((0..).zip(channels).filter_map(|(number, unread)| {
             Some(((group, number), (epoch?, unread.newest_alert?)))
         }));
@@ -143,7 +143,7 @@ impl Notice {
             true => "You were mentioned or answered",
             false => "There are new posts",
         };
-        let mut link = look.home.link.lock();
+        let mut link = look.app.link.lock();
         let core = link.view_for(group, &look.me.did)?.core()?;
         let channel = core.channels.get(usize::from(channel))?;
         Some(Self {
@@ -157,7 +157,7 @@ impl Notice {
 
 async fn browsers(look: &Look<'_>) -> Result<Vec<Browser>, Error> {
     let did = look.me.did;
-    (look.home.db)
+    (look.app.db)
         .read(move |db| pushes::of(db, &did, now_ms()))
         .await
 }
@@ -172,20 +172,20 @@ async fn tell(
     let Some(notice) = Notice::of(look, channel, post.1) else {
         return Ok(false);
     };
-    let (home, sender) = (look.home, Sender::of(look.me));
+    let (app, sender) = (look.app, Sender::of(look.me));
     let all = browsers(look).await?.into_iter();
     let owed = all.filter(|it| it.notified.get(&channel) < Some(&post));
     let (resting, ready): (Vec<_>, Vec<_>) =
         owed.partition(|it| retry::is_resting(it.rests_until_ms, now_ms()));
     let text = serde_json::to_vec(&notice).expect("plain data");
-    let deliver = |to| service::deliver(home, &sender, to, &text);
+    let deliver = |to| service::deliver(app, &sender, to, &text);
     let outcomes = join_all(ready.iter().map(|it| &it.subscription).map(deliver)).await;
     let mut is_done = resting.is_empty();
     for (browser, outcome) in ready.into_iter().zip(outcomes) {
         is_done &= !matches!(outcome, Delivery::PutOff(_));
         let (session, failures) = (browser.session, browser.failures);
         let endpoint = browser.subscription.endpoint;
-        let noted = home.db.write(move |db| match outcome {
+        let noted = app.db.write(move |db| match outcome {
             Delivery::Taken => pushes::put_notified(db, session, channel, post),
             Delivery::Refused => pushes::forget(db, &endpoint),
             Delivery::PutOff(asked) => {

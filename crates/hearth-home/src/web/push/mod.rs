@@ -20,13 +20,13 @@ pub(super) use self::sealing::Sender;
 use super::sessions::now_ms;
 use crate::Error;
 use crate::api::{Done, SetPush};
-use crate::home::Home;
 use crate::store::pushes;
+use crate::web::App;
 
 /// How often it is checked who still wants notices, and how soon a lookout that has failed starts again.
 const ROLL_CALL: Duration = Duration::from_secs(60);
 
-impl Home {
+impl App {
     pub(crate) async fn set_push(&self, request: SetPush) -> Result<Done, Error> {
         let SetPush {
             token,
@@ -44,7 +44,7 @@ impl Home {
             sealing::seal(subscription, b"").ok_or_else(|| {
                 Error::Invalid("these are not the keys of a push subscription".into())
             })?;
-            service::check(&subscription.endpoint, &self.peers.fence()).await?;
+            service::check(&subscription.endpoint, &self.reach.fence).await?;
         }
         self.db
             .write(move |db| pushes::set(db, session, subscription.as_ref()))

@@ -20,7 +20,7 @@ use super::sealing::{Sender, seal};
 use crate::Error;
 use crate::api::Subscription;
 use crate::fence::Fence;
-use crate::home::Home;
+use crate::web::App;
 use crate::web::sessions::now_ms;
 
 const ENDPOINT_BYTES: usize = 2048;
@@ -69,7 +69,7 @@ fn origin_of(endpoint: &str) -> Option<String> {
 }
 
 pub(super) async fn deliver(
-    home: &Home,
+    app: &App,
     sender: &Sender,
     to: &Subscription,
     text: &[u8],
@@ -77,9 +77,9 @@ pub(super) async fn deliver(
     let (Some(origin), Some(body)) = (origin_of(&to.endpoint), seal(to, text)) else {
         return Delivery::Refused;
     };
-    let authorization = sender.authorization(&origin, home.site.origin(), now_ms());
+    let authorization = sender.authorization(&origin, app.site.origin(), now_ms());
     let (endpoint, turn) = (to.endpoint.clone(), UNDER_WAY.acquire().await);
-    let dialled = match dial(&origin, &home.peers.fence()).await {
+    let dialled = match dial(&origin, &app.reach.fence).await {
         Ok(dialled) => dialled,
         Err(error) => {
             tracing::warn!("the push service {origin} did not take a notice: {error}");

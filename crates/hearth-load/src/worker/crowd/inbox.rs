@@ -106,7 +106,7 @@ impl Inbox {
         self.arrivals.push_back((due, socket, arrival));
     }
 
-    pub(super) fn wake(&mut self) {
+    fn wake(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }

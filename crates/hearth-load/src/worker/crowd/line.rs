@@ -1,8 +1,7 @@
 //! One socket of an unsampled reader, with the workload's delay on what it sends.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -11,15 +10,16 @@ use mio::net::TcpStream;
 use rustls::ClientConfig;
 use tokio::time::Instant;
 
-use super::ROUND;
 use super::copies::{Copies, Learned};
 use super::inbox::{Arrival, Inbox};
 use super::tls::Tls;
 use super::turns::Turns;
+use super::upward::{Upward, Wire};
 use super::websocket::{self, BINARY, Decoder, PING, PONG};
 
 pub(super) struct Line {
-    pub(super) stream: TcpStream,
+    pub(super) wire: Arc<Wire>,
+    upward: Upward,
     /// Its client's name for it.
     socket: Socket,
     tls: Option<Tls>,
@@ -30,8 +30,6 @@ pub(super) struct Line {
     inbox: Rc<RefCell<Inbox>>,
     /// What waits for the TLS handshake.
     unsent: Vec<u8>,
-    /// What is to be written, and when.
-    outgoing: VecDeque<(Instant, Vec<u8>)>,
     /// Whether the server has closed it, so that it must be read to its end.
     pub(super) is_closing: bool,
     has_ended: bool,
@@ -44,12 +42,14 @@ impl Line {
         (socket, address): (Socket, &Address),
         tls: Option<Arc<ClientConfig>>,
         inbox: Rc<RefCell<Inbox>>,
+        upward: Upward,
     ) -> io::Result<Self> {
-        crate::worker::held::set_window(&stream);
+        crate::worker::transit::set_window(&stream);
         let tls = tls.filter(|_| address.tls);
         let due = Instant::now() + inbox.borrow().one_way;
         let mut line = Self {
-            stream: TcpStream::from_std(stream.into_std()?),
+            wire: Wire::new(TcpStream::from_std(stream.into_std()?)),
+            upward,
             socket,
             tls: tls.map(|it| Tls::new(it, &address.host)).transpose()?,
             unread: Vec::new(),
@@ -57,7 +57,6 @@ impl Line {
             learned: Learned::default(),
             inbox,
             unsent: websocket::upgrade(address),
-            outgoing: VecDeque::new(),
             is_closing: false,
             has_ended: false,
             turns: Turns::new(Instant::now()),
@@ -66,12 +65,17 @@ impl Line {
         Ok(line)
     }
 
-    /// Moves what has come into the inbox, as far as `buffer` allows. Returns whether there may be more.
-    pub(super) fn read(&mut self, buffer: &mut [u8], copies: &mut Copies, now: Instant) -> bool {
+    /// Moves what has come into the inbox, as far as `buffer` allows. Returns whether there may be more,
+    /// and the time by which all that had come.
+    pub(super) fn read(&mut self, buffer: &mut [u8], copies: &mut Copies) -> (bool, Instant) {
         let start = self.unread.len();
-        let (end, taken) = match self.stream.read(&mut buffer[start..]) {
-            _ if self.has_ended => return false,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+        let (read, now) = (
+            (&self.wire.stream).read(&mut buffer[start..]),
+            Instant::now(),
+        );
+        let (end, taken) = match read {
+            _ if self.has_ended => return (false, now),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return (false, now),
             Err(error) => (start, Err(error)),
             Ok(0) => (start, Err(ErrorKind::UnexpectedEof.into())),
             Ok(length) => {
@@ -83,7 +87,7 @@ impl Line {
             }
         };
         self.end_on(taken);
-        end == buffer.len() || self.is_closing
+        (end == buffer.len() || self.is_closing, now)
     }
 
     fn take(&mut self, received: &mut [u8], copies: &mut Copies, now: Instant) -> io::Result<()> {
@@ -118,9 +122,8 @@ impl Line {
         }
         // What these answer has yet to be delayed itself.
         let due = now + 2 * inbox.one_way;
-        inbox.wake();
         drop(inbox);
-        self.outgoing.push_back((due, sealed));
+        self.upward.send(&self.wire, due, sealed);
         self.unsent.extend(pongs);
         self.seal(due)
     }
@@ -141,25 +144,8 @@ impl Line {
             Some(tls) => _ = tls.advance(unread, |_| Ok(()), unsent, &mut sealed)?,
             None => sealed = std::mem::take(unsent),
         }
-        self.outgoing.push_back((due, sealed));
+        self.upward.send(&self.wire, due, sealed);
         Ok(())
-    }
-
-    /// Writes what is due, and returns when more is.
-    pub(super) fn flush(&mut self, now: Instant) -> Option<Instant> {
-        while let Some((due, bytes)) = self.outgoing.front_mut() {
-            if *due > now {
-                return Some(*due);
-            }
-            match self.stream.write(bytes) {
-                Ok(length) if length == bytes.len() => _ = self.outgoing.pop_front(),
-                Ok(length) => _ = bytes.drain(..length),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => *due = now + ROUND,
-                // Reading finds that out too, after whatever the server said last.
-                Err(_) => self.outgoing.clear(),
-            }
-        }
-        None
     }
 
     fn end_on(&mut self, outcome: io::Result<()>) {

@@ -11,19 +11,23 @@
 mod copies;
 mod inbox;
 mod line;
+mod readiness;
 mod skimmer;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod turns;
+mod upward;
 mod websocket;
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustls::ClientConfig;
 use slab::Slab;
@@ -34,8 +38,9 @@ pub(super) use self::copies::Subject;
 use self::line::Line;
 pub(super) use self::skimmer::Skimmer;
 use self::turns::Rate;
+use self::upward::Upward;
 
-/// How often the sockets are read, if the worker keeps up. Servers call a reader late from 15 ms on.
+/// How often the sockets are read, if the worker keeps up.
 const ROUND: Duration = Duration::from_millis(10);
 
 /// The clients have their turn after this many lines.
@@ -59,6 +64,7 @@ pub(super) struct Crowd {
     rounds: usize,
     copies: Copies,
     tls: Option<Arc<ClientConfig>>,
+    upward: Upward,
     /// All lines are read through this one, which so stays in the processor's cache.
     buffer: Vec<u8>,
 }
@@ -78,6 +84,7 @@ impl Crowd {
             lines: Slab::new(),
             copies: Copies::default(),
             tls,
+            upward: Upward::start()?,
             buffer: vec![0; READ_BYTES],
         }));
         let walked = Rc::downgrade(&crowd);
@@ -120,29 +127,51 @@ impl Crowd {
     /// Reads the next few lines of this round, unless none is left. Each is read only once, so a
     /// worker that cannot keep up falls behind on all of them alike.
     fn walk_on(&mut self) -> bool {
-        let (left, now) = (self.this_round.len(), Instant::now());
-        for place in self.this_round.drain(left.saturating_sub(STRIDE)..) {
-            let Some(line) = self.lines.get_mut(place) else {
-                continue;
-            };
-            if line.read(&mut self.buffer, &mut self.copies, now) {
-                self.next_round.push(place);
-            }
-            let (poll, stream) = (self.poll.registry(), &mut line.stream);
-            let changed = match line.turns.was_read(now) {
-                Some(Rate::Busy) => poll.deregister(stream),
-                Some(Rate::Quiet) => poll.register(stream, Token(place), Interest::READABLE),
-                None => Ok(()),
-            };
-            changed.expect("a line is registered just while it is quiet");
+        let left = self.this_round.len();
+        for _ in 0..STRIDE {
+            self.this_round
+                .pop()
+                .into_iter()
+                .for_each(|place| self.read(place));
         }
         left > 0
     }
 
+    fn read(&mut self, place: usize) {
+        let Some(line) = self.lines.get_mut(place) else {
+            return;
+        };
+        let (has_more, now) = line.read(&mut self.buffer, &mut self.copies);
+        if has_more {
+            self.next_round.push(place);
+        }
+        let (poll, stream) = (
+            self.poll.registry(),
+            &mut SourceFd(&line.wire.stream.as_raw_fd()),
+        );
+        let changed = match line.turns.was_read(now) {
+            Some(Rate::Busy) => poll.deregister(stream),
+            Some(Rate::Quiet) => poll.register(stream, Token(place), Interest::READABLE),
+            None => Ok(()),
+        };
+        changed.expect("a line is registered just while it is quiet");
+    }
+
+    /// Its socket may stay open for a moment, while something is written to it.
+    fn remove(&mut self, place: usize) {
+        let wire = self.lines.remove(place).wire;
+        // A busy line is not registered.
+        _ = (self.poll.registry()).deregister(&mut SourceFd(&wire.stream.as_raw_fd()));
+    }
+
     /// Returns the line's place.
-    fn add(&mut self, mut line: Line) -> io::Result<usize> {
+    fn add(&mut self, line: Line) -> io::Result<usize> {
         let token = Token(self.lines.vacant_key());
-        (self.poll.registry()).register(&mut line.stream, token, Interest::READABLE)?;
+        (self.poll.registry()).register(
+            &mut SourceFd(&line.wire.stream.as_raw_fd()),
+            token,
+            Interest::READABLE,
+        )?;
         Ok(self.lines.insert(line))
     }
 }

@@ -16,8 +16,12 @@ use tokio::time::{Instant, Sleep};
 
 use super::inbox::{Arrival, Inbox};
 use super::line::Line;
+use super::readiness::{Next, Readiness};
 use super::{Crowd, Subject};
 use crate::worker::dial::{Dialer, Way};
+
+/// A deadline counts as having passed this long ago at most.
+const LONG_AGO: Duration = Duration::from_secs(1);
 
 /// What a [`Connection`](hearth_client::Connection) is to other clients. It must follow one group, lightly.
 pub(in crate::worker) struct Skimmer {
@@ -33,6 +37,7 @@ pub(in crate::worker) struct Skimmer {
     /// Tells of a wrong frame, after the client's own events.
     fault: Option<Event>,
     timer: Pin<Box<Sleep>>,
+    readiness: Readiness,
 }
 
 impl Skimmer {
@@ -57,13 +62,14 @@ impl Skimmer {
             dials: Vec::new(),
             lines: Vec::new(),
             fault: None,
+            readiness: Readiness::default(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }
     }
 
     /// The client, with its time set. What it is told is sent once [`Self::next`] is awaited.
     pub(in crate::worker) fn client(&mut self) -> &mut Client {
-        self.client.set_time(now_ms());
+        self.set_time();
         &mut self.client
     }
 
@@ -82,26 +88,55 @@ impl Skimmer {
             if let Some(event) = self.take_event() {
                 return Poll::Ready(event);
             }
-            let (now, now_ms) = (Instant::now(), now_ms());
-            self.client.set_time(now_ms);
+            let now = Instant::now();
+            self.set_time();
             self.deliver(now);
-            self.obey(now);
+            self.obey();
             while self.poll_dials(cx) {
-                self.obey(now);
+                self.obey();
             }
-            let next = self.flush(now);
+            let next = self.approach_deadline(now);
             if let Some(event) = self.take_event() {
                 return Poll::Ready(event);
             }
-            let wait = |at_ms: u64| Duration::from_millis(at_ms.saturating_sub(now_ms).max(1));
-            let deadline = self.client.deadline_ms().map(|at_ms| now + wait(at_ms));
-            self.tell_deadline(deadline);
-            let times = [next, deadline, self.inbox.borrow_mut().wait(cx.waker())];
+            let times = [next, self.inbox.borrow_mut().wait(cx.waker())];
             let Some(next) = times.into_iter().flatten().min() else {
                 return Poll::Pending;
             };
             self.timer.as_mut().reset(next);
             ready!(self.timer.as_mut().poll(cx));
+        }
+    }
+
+    /// Sets the client's time, which stands still short of a deadline while it has a line.
+    fn set_time(&mut self) {
+        let deadline_ms = self.client.deadline_ms().filter(|_| !self.lines.is_empty());
+        let latest_ms = deadline_ms.map_or(u64::MAX, |it| it.saturating_sub(1));
+        self.client.set_time(now_ms().min(latest_ms));
+    }
+
+    /// Lets the client's time reach its deadline, if it is ready for that. It has been given all that was due at `now`.
+    /// Returns when to ask again, unless it has no deadline.
+    fn approach_deadline(&mut self, now: Instant) -> Option<Instant> {
+        let (deadline_ms, now_ms) = (self.client.deadline_ms()?, now_ms());
+        let span = |from_ms: u64, to_ms: u64| Duration::from_millis(to_ms.saturating_sub(from_ms));
+        let deadline = now + span(now_ms, deadline_ms) - span(deadline_ms, now_ms).min(LONG_AGO);
+        if self.lines.is_empty() {
+            return Some(deadline.max(now + Duration::from_millis(1)));
+        }
+        let one_way = self.dialer.round_trip / 2;
+        match self.readiness.next(deadline, one_way, now) {
+            Next::Wait(until) => Some(until),
+            Next::Read => {
+                let mut crowd = self.crowd.borrow_mut();
+                self.lines.iter().for_each(|&(_, place)| crowd.read(place));
+                Some(Instant::now() + one_way)
+            }
+            Next::Act => {
+                self.client.set_time(now_ms);
+                self.obey();
+                Some(now)
+            }
         }
     }
 
@@ -145,7 +180,7 @@ impl Skimmer {
         self.client.closed(socket, why);
     }
 
-    fn obey(&mut self, now: Instant) {
+    fn obey(&mut self) {
         while let Some(output) = self.client.poll_output(true) {
             match output {
                 Output::Dial { socket, server } => {
@@ -157,7 +192,10 @@ impl Skimmer {
                 Output::Send { socket, message } => {
                     let lines = &mut self.crowd.borrow_mut().lines;
                     for &(_, place) in self.lines.iter().filter(|it| it.0 == socket) {
-                        lines[place].send(&message.encode(), now + self.dialer.round_trip / 2);
+                        lines[place].send(
+                            &message.encode(),
+                            Instant::now() + self.dialer.round_trip / 2,
+                        );
                     }
                 }
             }
@@ -175,8 +213,13 @@ impl Skimmer {
             return false;
         };
         let ((socket, address, _), mut crowd) = (self.dials.remove(place), self.crowd.borrow_mut());
-        let (tls, inbox) = (crowd.tls.clone(), Rc::clone(&self.inbox));
-        let line = stream.and_then(|stream| Line::open(stream, (socket, &address), tls, inbox));
+        let (tls, inbox, upward) = (
+            crowd.tls.clone(),
+            Rc::clone(&self.inbox),
+            crowd.upward.clone(),
+        );
+        let line =
+            stream.and_then(|stream| Line::open(stream, (socket, &address), tls, inbox, upward));
         match line.and_then(|line| crowd.add(line)) {
             Ok(place) => {
                 self.lines.push((socket, place));
@@ -187,24 +230,10 @@ impl Skimmer {
         true
     }
 
-    fn flush(&self, now: Instant) -> Option<Instant> {
-        let lines = &mut self.crowd.borrow_mut().lines;
-        let places = self.lines.iter().map(|&(_, place)| place);
-        places.filter_map(|place| lines[place].flush(now)).min()
-    }
-
-    /// What the client is to have by its deadline must be read one delay before that.
-    fn tell_deadline(&self, deadline: Option<Instant>) {
-        let needed = deadline.map(|it| it - self.dialer.round_trip / 2);
-        for &(_, place) in &self.lines {
-            self.crowd.borrow_mut().lines[place].turns.needed = needed;
-        }
-    }
-
     fn forget(&mut self, socket: Socket) {
         self.dials.retain(|it| it.0 != socket);
         for (_, place) in self.lines.extract_if(.., |it| it.0 == socket) {
-            self.crowd.borrow_mut().lines.remove(place);
+            self.crowd.borrow_mut().remove(place);
         }
     }
 }

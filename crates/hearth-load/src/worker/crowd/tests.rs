@@ -104,14 +104,14 @@ async fn serve(listener: TcpListener, mut feed: Vec<Vec<u8>>) -> Option<EditId> 
         revoked: Vec::new(),
         node: None,
         pieces: true,
-        polls: false,
+        polls: true,
         lookups: false,
-        signs_heads: false,
+        signs_heads: true,
         lag_ms: None,
         swamped: false,
         identity: None,
         revocations: Default::default(),
-        rules: Default::default(),
+        rules: Some(hearth_core::rules::RULES_VERSION),
     };
     let (mut replies, mut seq) = (vec![ServerMessage::Hello(hello).encode()], 0);
     loop {
@@ -154,7 +154,13 @@ async fn read<const N: usize>(feeds: [Vec<Vec<u8>>; N]) -> [Result<(), (Seq, Str
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url = format!("ws://{}", listener.local_addr().unwrap());
             let servers = Servers::new(&[url], None).unwrap();
-            let dialer = servers.dialer(0, 0, Duration::from_millis(4), None, Default::default());
+            let dialer = crate::worker::dial::Dialer {
+                source: servers.source(0, 0),
+                round_trip: Duration::from_millis(4),
+                throttle: None,
+                meter: Default::default(),
+                transit: Default::default(),
+            };
             let way = Way {
                 network: servers.direct(),
                 dialer,

@@ -2,13 +2,11 @@
 //!
 //! A read costs about the same whatever it brings. A quiet line is read whenever the system says that
 //! it has something. A busy one always has, so it is read in every fourth round, and otherwise only
-//! when its client is about to speak or awaits an answer. So its probes say what they would have said.
+//! when its client is [about to speak](super::readiness) or awaits an answer.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
-
-use super::ROUND;
 
 /// A busy line is read once in this many rounds.
 const ROUNDS_APART: usize = 4;
@@ -28,8 +26,6 @@ pub(super) struct Turns {
     rate: Rate,
     /// When a read last brought something, and how many in a row had by then.
     streak: (Instant, u8),
-    /// The time as of which the client must next have all that had come.
-    pub(super) needed: Option<Instant>,
     /// Until when an answer is looked for.
     awaited: Instant,
 }
@@ -39,14 +35,15 @@ impl Turns {
         Self {
             rate: Rate::Quiet,
             streak: (now, 0),
-            needed: None,
             awaited: now,
         }
     }
 
     pub(super) fn got_bytes(&mut self, now: Instant) {
         let (last, reads) = self.streak;
-        let reads = if now < last + PAUSE { reads } else { 0 };
+        // A busy line's pause was its worker's own, and to read it more often would put that further behind.
+        let goes_on = now < last + PAUSE || self.rate == Rate::Busy;
+        let reads = if goes_on { reads } else { 0 };
         self.streak = (now, reads.saturating_add(1));
     }
 
@@ -56,7 +53,6 @@ impl Turns {
 
     /// The line has been read. Gives its rate, if that is a new one.
     pub(super) fn was_read(&mut self, now: Instant) -> Option<Rate> {
-        self.needed.take_if(|it| *it <= now + ROUND);
         let rate = match self.streak {
             (last, BUSY_AFTER..) if now < last + PAUSE => Rate::Busy,
             _ => Rate::Quiet,
@@ -66,17 +62,17 @@ impl Turns {
 
     /// Whether it is busy, and is to be read in this round.
     pub(super) fn is_due(&self, round: usize, now: Instant) -> bool {
-        let is_needed = now < self.awaited || self.needed.is_some_and(|it| it <= now + ROUND);
-        self.rate == Rate::Busy && (round.is_multiple_of(ROUNDS_APART) || is_needed)
+        self.rate == Rate::Busy && (round.is_multiple_of(ROUNDS_APART) || now < self.awaited)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::ROUND;
     use super::*;
 
     #[test]
-    fn a_busy_line_is_read_seldom_but_always_around_its_clients_messages() {
+    fn a_busy_line_is_read_seldom_but_always_while_an_answer_is_awaited() {
         let now = Instant::now();
         let mut turns = Turns::new(now);
         let due = |turns: &Turns| {
@@ -86,8 +82,9 @@ mod tests {
         assert!(due(&turns).is_empty() && turns.was_read(now) == Some(Rate::Busy));
         assert_eq!(due(&turns), [0, 4, 8]);
         turns.will_send(now);
-        turns.needed = Some(now + 11 * ROUND);
-        assert_eq!(due(&turns), [0, 1, 2, 3, 4, 5, 8, 10, 11]);
-        assert_eq!(turns.was_read(now + PAUSE), Some(Rate::Quiet));
+        assert_eq!(due(&turns), [0, 1, 2, 3, 4, 5, 8]);
+        turns.got_bytes(now + 2 * PAUSE);
+        assert_eq!(turns.was_read(now + 2 * PAUSE), None);
+        assert_eq!(turns.was_read(now + 3 * PAUSE), Some(Rate::Quiet));
     }
 }

@@ -105,7 +105,8 @@ impl PersonalServer {
         let online = trace.online.iter_mut().flat_map(|(from, to)| [from, to]);
         let watched = trace.watches.iter_mut().flat_map(|watch| {
             let steps = watch.steps.iter_mut().map(|step| &mut step.at);
-            steps.chain(&mut watch.shut_out)
+            let bare = watch.bare.iter_mut().flat_map(|(from, to)| [from, to]);
+            steps.chain(bare).chain(&mut watch.shut_out)
         });
         let times = online.chain(watched).chain([&mut trace.metered_until]);
         (times.filter(|time| **time != NEVER)).for_each(|time| *time -= zero);

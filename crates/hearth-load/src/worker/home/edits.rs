@@ -5,8 +5,8 @@ use std::rc::Rc;
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use hearth_client::{Queued, Writing};
-use hearth_core::wire::call::{KeepTexts, OwnText};
-use hearth_core::wire::{AttachedBody, Call, Problem, Submission};
+use hearth_core::wire::call::OwnText;
+use hearth_core::wire::{AttachedBody, Problem, Submission};
 use hearth_core::{Action, Answer, Device, Did, EditId, GroupId, Standing, Verdict, Wait};
 
 use super::PersonalServer;
@@ -195,19 +195,8 @@ impl PersonalServer {
         };
         if let (Verdict::Saved(seq), true) = (verdict, awaited.brings_debt) {
             let (client, revises) = (self.connection.client(), awaited.revises.map(|it| it.0));
-            let texts = Vec::new();
-            // It would otherwise come back from an absence only to find that the host cannot be asked.
-            if !client.is_too_old_for(&Call::KeepTexts(KeepTexts { group, texts })) {
-                client.owe(
-                    group,
-                    author,
-                    OwnText {
-                        edit: id,
-                        seq,
-                        revises,
-                    },
-                );
-            }
+            let edit = id;
+            client.owe(group, author, OwnText { edit, seq, revises });
         }
         let is_needed = self.shared.briefing.population.homes == Homes::Connected;
         if let (Verdict::Saved(seq), true) = (verdict, awaited.is_post && is_needed) {

@@ -213,6 +213,7 @@ impl Resident {
             Event::Advanced { group, .. }
             | Event::Reset { group, .. }
             | Event::SetAside { group }
+            | Event::Doubt { group, .. }
             | Event::Summary { group, .. }
             | Event::Loaded { group }
             | Event::Bodies { group, .. }

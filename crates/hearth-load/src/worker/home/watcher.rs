@@ -5,7 +5,7 @@ use hearth_client::home::Room;
 use hearth_client::{Applied, Event};
 use hearth_core::{Blob, EditId, Effect, Seq};
 
-use crate::clock::Micros;
+use crate::clock::{Micros, NEVER};
 use crate::control::{Step, Watch};
 use crate::population::Group;
 
@@ -52,6 +52,11 @@ impl Watcher {
             // It is timed on retractions too, though it holds no body by then.
             Event::Summary { hints, .. } if hints.last > 0 => self.step(hints.last, now, false),
             Event::SetAside { .. } => (self.held, self.recent_bytes) = Default::default(),
+            Event::Doubt { is_in_doubt, .. } => match self.watch.bare.last_mut() {
+                _ if *is_in_doubt => self.watch.bare.push((now, NEVER)),
+                Some((_, until)) => *until = now,
+                None => {}
+            },
             _ => {}
         }
     }

@@ -23,9 +23,8 @@ impl Link {
         caller: Caller,
         meter: Meter,
     ) -> Result<Self> {
-        let mut way = shared.way(caller, meter);
+        let way = shared.way(caller, meter);
         if !plan.is_in_crowd() {
-            way.dialer.keeper = plan.is_timed().then(|| shared.keeper()).transpose()?;
             return Ok(Self::Full(way.into()));
         }
         let subject = Subject {

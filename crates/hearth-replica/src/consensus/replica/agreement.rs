@@ -39,11 +39,11 @@ pub(super) struct Agreement {
     /// The commands that it has been given, and not told to show.
     unshown: VecDeque<u64>,
     /// The last index that it has been told is agreed.
-    told: u64,
+    pub(super) told: u64,
     /// The last that it has said it shows.
     pub(super) shown: u64,
     /// Its state is of no use to anyone until this index is agreed.
-    unchecked: u64,
+    pub(super) unchecked: u64,
     /// The job and the index of each vote that is on its way to the disk.
     storing: VecDeque<(u64, u64)>,
     /// The newest mark and the agreed index, as last announced.
@@ -90,7 +90,11 @@ impl Agreement {
 
     /// Whether it has results that it cannot vote for until it is saved again.
     pub(super) fn has_new_vote(&self) -> bool {
-        let queued = self.storing.back().map_or(self.tally.stored, |it| it.1);
+        let queued = self
+            .storing
+            .back()
+            .map_or(0, |it| it.1)
+            .max(self.tally.stored);
         self.tally.storable() > queued.max(self.tally.agreed)
     }
 
@@ -102,13 +106,29 @@ impl Agreement {
         }
     }
 
+    /// Takes over a vote that `job` stores, for a command that is now committed. Its leader may know of it already.
+    pub(super) fn note_early_vote(
+        &mut self,
+        host: &Host,
+        (job, index): (u64, u64),
+        is_known: bool,
+    ) {
+        match host.writer.is_synced(job) {
+            true => self.tally.stored = index,
+            false => self.storing.push_back((job, index)),
+        }
+        if is_known {
+            self.announced.0 = index;
+        }
+    }
+
     pub(super) fn awaits_sync(&self) -> bool {
         !self.storing.is_empty()
     }
 
     pub(super) fn on_synced(&mut self, host: &Host) {
         while let Some((_, index)) = self.storing.pop_front_if(|it| host.writer.is_synced(it.0)) {
-            self.tally.stored = index;
+            self.tally.stored = self.tally.stored.max(index);
         }
     }
 
@@ -187,7 +207,7 @@ impl Replica {
                 "this node decided a command differently from the majority; it told nobody, and \
                  its copy will be rebuilt from the others"
             );
-            (tally.is_void, self.must_save) = (true, true);
+            self.void_votes();
             return self.on_damaged(host);
         }
         if tally.is_promise_lost(host.node, &self.members) {
@@ -205,6 +225,12 @@ impl Replica {
         if news.0 > before.0 || news.1 > before.1 && is_awaited {
             self.announce_results(host, false);
         }
+    }
+
+    /// Gives up results that the shard will not go on from.
+    pub(super) fn void_votes(&mut self) {
+        (self.agreement.tally.is_void, self.must_save) = (true, true);
+        self.early.forget_votes();
     }
 
     fn show_agreed(&mut self, host: &mut Host) {

@@ -317,7 +317,7 @@ impl Replica {
         }
     }
 
-    fn stop_serving(&mut self, host: &mut Host, custody: Custody) {
+    pub(super) fn stop_serving(&mut self, host: &mut Host, custody: Custody) {
         (self.custody, self.caught_up) = (custody, false);
         self.abandon_proposals(host, 0);
         self.abandon_reads(host);

@@ -143,6 +143,7 @@ impl Replica {
         }
         self.may_be_forked &= source.node != host.node;
         self.agreement.tally.forget();
+        self.early.forget_votes();
         self.renew(host, true);
     }
 

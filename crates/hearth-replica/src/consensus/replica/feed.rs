@@ -17,7 +17,7 @@ const CAUGHT_UP_MS: u64 = 250;
 const FLUSH_STALL_MS: u64 = 10_000;
 
 pub(super) struct Feed {
-    /// The machine has been given every task up to here.
+    /// The machine has been given every task up to here, and each is committed.
     pub(super) given_index: u64,
     pub(super) flushed_index: u64,
     /// A snapshot that an earlier run in this epoch may have stored, on a volume that is away.
@@ -50,6 +50,17 @@ impl Feed {
             timed: None,
             lags: false,
         }
+    }
+
+    /// Counts a command that the machine is given, and says for how much.
+    pub(super) fn note_given(&mut self, host: &mut Host, index: u64, command: &[u8]) -> usize {
+        let size_bytes = command.len() + OVERHEAD_BYTES;
+        host.machine_bytes += size_bytes;
+        if self.unapplied.is_empty() {
+            self.waiting_since_ms = host.now_ms;
+        }
+        self.unapplied.push_back((index, size_bytes));
+        size_bytes
     }
 
     pub(super) fn on_applied(&mut self, host: &mut Host, index: u64) {
@@ -91,6 +102,7 @@ impl Replica {
         reason = "nothing is compacted before it is given"
     )]
     pub(super) fn feed_machine(&mut self, host: &mut Host) {
+        self.settle_early(host);
         self.advance_agreement(host);
         if self.fetch.is_some() || self.custody != Custody::Whole {
             return;
@@ -126,13 +138,7 @@ impl Replica {
                 let Some(command) = self.log().content(index).cloned() else {
                     return self.load(host, index, host.config.batch_bytes);
                 };
-                let size_bytes = command.len() + OVERHEAD_BYTES;
-                room_bytes = room_bytes.saturating_sub(size_bytes);
-                host.machine_bytes += size_bytes;
-                if self.feed.unapplied.is_empty() {
-                    self.feed.waiting_since_ms = host.now_ms;
-                }
-                self.feed.unapplied.push_back((index, size_bytes));
+                room_bytes = room_bytes.saturating_sub(self.feed.note_given(host, index, &command));
                 match self.needs_agreement() {
                     true => self.agreement.note_command(index),
                     false => _ = self.proposals.take(host, index),
@@ -141,6 +147,7 @@ impl Replica {
             }
             self.feed.given_index = index;
         }
+        self.give_early(host, room_bytes);
     }
 
     pub(in crate::consensus) fn last_task_index(&self) -> u64 {
@@ -158,7 +165,8 @@ impl Replica {
             false => self.election.leader_last,
         };
         let has_said = self.leader().is_some() && leader_last > 0;
-        let applied = (feed.unapplied.front()).map_or(feed.given_index, |(at, _)| at - 1);
+        let applied = (feed.unapplied.front()).map_or(u64::MAX, |(at, _)| at - 1);
+        let applied = applied.min(feed.given_index);
         let applied = applied.min(self.agreement.hidden_after().unwrap_or(applied));
         (self.custody == Custody::Whole && self.fetch.is_none()).then(|| Horizon {
             applied,

@@ -7,6 +7,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState};
 
 use super::Replica;
+use super::early::Ballots;
 use super::proposals::Unflushed;
 use super::reads::Rounds;
 use crate::NodeId;
@@ -59,6 +60,7 @@ pub(super) struct Lead {
     hand_over_ms: u64,
     pub(super) unflushed: Unflushed,
     pub(super) rounds: Rounds,
+    pub(super) ballots: Ballots,
 }
 
 #[derive(Default)]
@@ -105,6 +107,7 @@ impl Replica {
                 hand_over_ms: 0,
                 unflushed: Unflushed::of(self.log(), host.now_ms),
                 rounds: Rounds::default(),
+                ballots: Ballots::default(),
             });
         }
     }

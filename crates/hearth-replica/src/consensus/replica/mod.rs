@@ -10,9 +10,11 @@
 //! - Acknowledgments and votes wait until all of the replica's writes are synced. A leader's
 //!   appends do not, but it counts itself towards a majority only for what it has synced.
 //! - An item takes effect, as a command or a membership, only when committed and synced here.
+//!   A command may be decided [sooner](early), but nobody sees that.
 
 mod agreement;
 mod custody;
+mod early;
 mod election;
 mod epoch;
 mod export;
@@ -45,6 +47,7 @@ use super::{Mark, ReplicaStatus, Report, Route};
 use crate::NodeId;
 use agreement::Agreement;
 use custody::{Custody, Spare};
+pub(super) use early::EarlyVote;
 pub(super) use lineage::Lineage;
 pub(super) use saved::Floor;
 use saved::Saved;
@@ -111,6 +114,7 @@ pub(super) struct Replica {
     feed: feed::Feed,
     pace: pace::Pace,
     agreement: Agreement,
+    early: early::Early,
     reads: reads::Reads,
     fetch: Option<fetch::Fetch>,
     exports: BTreeMap<NodeId, export::Export>,
@@ -189,6 +193,7 @@ impl Replica {
             feed: feed::Feed::new(flushed, base_index),
             pace: pace::Pace::default(),
             agreement,
+            early: early::Early::default(),
             reads: reads::Reads::default(),
             fetch: None,
             exports: BTreeMap::new(),
@@ -276,6 +281,7 @@ impl Replica {
                 vote,
             } => self.on_fetch(host, from, (transfer, number), vote),
             Body::Results(results) => self.on_results(host, from, &results),
+            Body::EarlyVote(vote) => self.on_early_vote(from, vote),
             Body::Chunk(chunk) => self.on_chunk(host, *chunk),
             Body::NoChunk(transfer) => self.on_no_chunk(transfer),
             Body::Survey(question) => self.on_survey(host, from, question),
@@ -290,10 +296,18 @@ impl Replica {
         self.settle(host);
     }
 
+    /// Whether nothing waits for this report, so that it gives [`Replica::advance`] nothing to do.
+    pub(super) fn is_routine(&self, report: &Report) -> bool {
+        matches!(report, Report::Applied(_) | Report::Shown(_))
+            && self.caught_up
+            && self.agreement.is_readable()
+            && self.feed.given_index >= self.effective_index()
+    }
+
     pub(super) fn report(&mut self, host: &mut Host, report: Report) {
         match report {
             Report::Applied(index) => self.feed.on_applied(host, index),
-            Report::Reached(mark) => self.agreement.tally.reach(mark),
+            Report::Reached(mark) => self.on_reached(mark),
             Report::Shown(index) => self.agreement.shown = index,
             Report::Flushed(index) => self.feed.flushed_index = self.feed.flushed_index.max(index),
             Report::Exported {
@@ -323,6 +337,7 @@ impl Replica {
     pub(super) fn awaits_sync(&self) -> bool {
         !self.unsynced.is_empty()
             || self.agreement.awaits_sync()
+            || self.early.awaits_sync()
             || self.fetch.is_some()
             || self.survey.is_open()
     }
@@ -429,10 +444,11 @@ impl Replica {
         self.note_caught_up();
         if self.must_save {
             self.save(host);
-        } else if self.agreement.has_new_vote() {
+        } else if self.agreement.has_new_vote() || self.early.has_news {
             self.save_results(host);
         }
         self.send_raft_messages(host);
+        self.send_early_vote(host);
         self.announce_commits(host);
         self.load_for_followers(host);
         self.evict(host);
@@ -488,6 +504,7 @@ impl Replica {
                 && self.is_in_epoch(host)
                 && self.fetch.is_none(),
             lags: (self.feed.lags || is_stopped) && self.leader().is_some() && !self.is_leading(),
+            waits_for_room: self.lacks_room(host) && (self.lacks_items() || self.lacks_state()),
         }
     }
 

@@ -211,6 +211,12 @@ impl Replica {
         nodes.filter(is_lacking).collect()
     }
 
+    /// The empty nodes that hold up this replica's survey, whether or not it has rebooted itself.
+    pub(in crate::consensus) fn empty_voters(&self, host: &Host) -> impl Iterator<Item = NodeId> {
+        let waits = self.vacant_ms(host) >= SURVEY_MS;
+        self.survey.empty.iter().copied().filter(move |_| waits)
+    }
+
     /// The word vouches only for the other nodes as they run now, so it is void unless those are enough.
     pub(in crate::consensus) fn excuse(&mut self, host: &Host, nodes: &BTreeSet<NodeId>) {
         let is_covered = |node: &NodeId| nodes.contains(node) || host.is_present(*node);

@@ -5,6 +5,7 @@ use hearth_store::ShardId;
 use hearth_store::wal::{Change, Items, Load, Stub, Wal};
 use serde::{Deserialize, Serialize};
 
+use super::early::{Early, EarlyVote};
 use super::{Custody, Replica};
 use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
@@ -53,6 +54,32 @@ impl Saved {
             agreed: None,
             promise: None,
         }
+    }
+}
+
+/// The last results that a replica has voted for of what is committed, and its early votes after those.
+///
+/// Formats up to 7 have only the first. If there are only early votes, a mark at index 0 stands for it.
+#[derive(Default)]
+struct Votes(Option<Mark>, Vec<EarlyVote>);
+
+impl Votes {
+    fn encode(&self) -> Bytes {
+        let none = Mark {
+            index: 0,
+            hash: hearth_core::Hash([0; _]),
+            is_partial: false,
+            detours: 0,
+        };
+        match self {
+            Self(None, early) if early.is_empty() => Bytes::new(),
+            Self(vote, early) => encode(&(vote.unwrap_or(none), early)),
+        }
+    }
+
+    fn decode(value: &[u8]) -> Option<Self> {
+        let (vote, early): (Mark, _) = decode(&[value, &[0]].concat())?;
+        Some(Self((vote.index > 0).then_some(vote), early))
     }
 }
 
@@ -132,9 +159,11 @@ impl Replica {
     /// Stores the results that it votes for. No acknowledgment of items waits for that.
     pub(super) fn save_results(&mut self, host: &mut Host) {
         let vote = self.agreement.tally.last_vote();
-        if std::mem::replace(&mut self.saved_results, vote) != vote || self.agreement.has_new_vote()
+        if std::mem::replace(&mut self.saved_results, vote) != vote
+            || self.agreement.has_new_vote()
+            || self.early.has_news
         {
-            let value = vote.as_ref().map(encode).unwrap_or_default();
+            let value = Votes(vote, self.early.store(host.writer.next_job())).encode();
             let job = host
                 .writer
                 .push(Change::Put(key::results(self.shard), value));
@@ -161,7 +190,7 @@ impl Replica {
         }));
     }
 
-    /// Recovers a replica from its saved `value`, its `vote` for results, its items, and the machine's flushed index.
+    /// Recovers a replica from its saved `value`, its `votes` for results, its items, and the machine's flushed index.
     /// Gives `None` if the value or the items make no sense.
     #[expect(
         clippy::indexing_slicing,
@@ -171,7 +200,7 @@ impl Replica {
         host: &mut Host,
         wal: &Wal,
         shard: ShardId,
-        (value, vote): (&[u8], Option<Mark>),
+        (value, votes): (&[u8], Option<&Bytes>),
         (first_index, mut stubs): (u64, Vec<Stub>),
         flushed: u64,
     ) -> Result<Option<Self>, Failure> {
@@ -205,7 +234,8 @@ impl Replica {
             saved.commit = saved.commit.max(flushed);
             Custody::Whole
         };
-        // Only what is committed has results.
+        let Votes(vote, early) = votes.and_then(|it| Votes::decode(it)).unwrap_or_default();
+        // Unlike an early vote, this one was for what was known to be committed.
         let voted_index = vote.map(|it| it.index).filter(|it| *it <= last_index);
         saved.commit = saved.commit.max(base_index).max(voted_index.unwrap_or(0));
         if saved.commit > last_index {
@@ -244,6 +274,7 @@ impl Replica {
         log.append(saved.commit + 1, &tail);
         let mut replica = Self::new(host, shard, &saved, log, flushed);
         replica.saved_results = vote;
+        replica.early = Early::found(early);
         replica.agreement.tally.vote = vote.filter(|_| voted_index > Some(flushed));
         replica.custody = custody;
         replica.feed.incoming = incoming.map(|at| (replica.epoch(), at));

@@ -15,6 +15,8 @@ use crate::consensus::packet::Results;
 
 /// How many of its own marks a replica remembers, and of each peer's.
 const MARKS: usize = 4096;
+/// So many of the newest are looked at first.
+const NEWEST: usize = 4;
 
 /// What a replica's mark counts for, least first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +79,10 @@ impl Tally {
     }
 
     fn own_up_to(&self, index: u64) -> Option<Mark> {
+        // Nearly always it is one of the newest, and a search of all would meet cold memory.
+        if let Some(mark) = (self.own.iter().rev().take(NEWEST)).find(|it| it.index <= index) {
+            return Some(*mark);
+        }
         let count = self.own.partition_point(|mark| mark.index <= index);
         self.own.get(count.checked_sub(1)?).copied()
     }
@@ -175,6 +181,15 @@ impl Tally {
         }
     }
 
+    /// Takes a vote that was cast [early](super::early), for a command that is now committed.
+    pub(super) fn hear_vote(&mut self, from: NodeId, mark: Mark) {
+        let peer = self.peers.entry(from).or_default();
+        (peer.has_strayed, peer.prevails) = (false, false);
+        if mark.index > self.agreed && peer.marks.len() < MARKS {
+            peer.marks.entry(mark.index).or_insert((mark, Weight::Vote));
+        }
+    }
+
     /// Drops all that was said of another epoch's log.
     pub(super) fn forget(&mut self) {
         (self.promise, self.vote) = (None, None);
@@ -249,7 +264,7 @@ impl Tally {
         self.has_strayed() || self.conflicts().next().is_some()
     }
 
-    fn is_partial(&self) -> bool {
+    pub(super) fn is_partial(&self) -> bool {
         self.own.back().is_some_and(|it| it.is_partial)
     }
 

@@ -32,7 +32,7 @@ impl Replica {
         );
         self.on_damaged(host);
         self.agreement.yields_to = Some(peer);
-        (self.agreement.tally.is_void, self.must_save) = (true, true);
+        self.void_votes();
         true
     }
 

@@ -4,10 +4,12 @@
 
 mod admit;
 mod fingerprint;
+mod hiding;
 mod history;
 mod writers;
 
 use std::path::Path;
+use std::slice::from_ref;
 
 use bytes::Bytes;
 use hearth_core::rules::{MemoryLedger, RULES_VERSION};
@@ -40,13 +42,19 @@ fn histories(rules: u16) -> impl Iterator<Item = (String, Vec<Step>)> {
     })
 }
 
+/// One command of some steps, on the last one's terms. Commands have had one layout since version 3.
+fn command(steps: &[Step]) -> Bytes {
+    let (rules, epoch, now_ms) = steps.last().unwrap().1;
+    let runs = steps.iter().map(|it| &it.0[..]);
+    let command = Command::encode_in(epoch, now_ms, u16::MAX, true, runs);
+    Bytes::from([&rules.to_le_bytes(), &command[2..]].concat())
+}
+
 impl Node {
-    /// Applies a step as the next command. Commands have had one layout since version 3.
-    fn take(&mut self, &(ref run, (rules, epoch, now_ms)): &Step) -> Vec<Answer> {
-        let command = Command::encode_in(epoch, now_ms, u16::MAX, true, [&run[..]]);
-        let command = Bytes::from([&rules.to_le_bytes(), &command[2..]].concat());
+    /// Applies a step as the next command.
+    fn take(&mut self, step: &Step) -> Vec<Answer> {
         self.applied += 1;
-        let mut applied = self.apply(2 * self.applied as u64 - 1, command);
+        let mut applied = self.apply(2 * self.applied as u64 - 1, command(from_ref(step)));
         applied.answers.remove(0)
     }
 

@@ -406,6 +406,7 @@ impl Writers {
             (5, _) if on => {
                 let members = self.devices.iter().step_by(2).map(|it| it.did).collect();
                 let waive = Box::new(Waivers {
+                    devices: None,
                     members,
                     closings: Vec::new(),
                 });

@@ -4,7 +4,6 @@
 //! they asked. The feed then has every ban, revocation and seal that was acknowledged before.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use hearth_client::count;
@@ -78,9 +77,11 @@ impl Feed {
         hurried: impl Future<Output = ()>,
     ) -> Option<Admitted> {
         self.head()?;
+        // The signatures are checked after this, so a storm's wait for time that is left over.
+        caller.check_challenge(pass).ok()?;
+        self.catch_up_with_host(&caller.reads, hurried).await?;
         caller.verify(pass).ok()?;
         self.learn_members(&caller.reads).await?;
-        self.catch_up_with_host(&caller.reads, hurried).await?;
         let admitted = self.admit_member(caller, pass)?;
         caller.note_admitted(self.group, pass.key);
         Some(admitted)
@@ -90,9 +91,7 @@ impl Feed {
         let State::Open(open) = &*self.state.read() else {
             return None;
         };
-        let is_sound = self.mirror.has_members.load(Acquire)
-            && !self.lease.is_over()
-            && caller.check_credentials().is_ok();
+        let is_sound = !self.lease.is_over() && caller.check_credentials().is_ok();
         let (roster, revoked) = (
             self.mirror.roster.read(),
             &caller.reads.passes.revoked_devices,
@@ -102,7 +101,7 @@ impl Feed {
 
     /// Waits until the roster is whole, unless a try to fetch it fails.
     async fn learn_members(self: &Arc<Self>, reads: &Arc<Reads>) -> Option<()> {
-        if self.mirror.has_members.load(Acquire) {
+        if self.mirror.roster.read().is_whole() {
             return Some(());
         }
         let (feed, reads) = (self.clone(), reads.clone());
@@ -114,9 +113,10 @@ impl Feed {
     }
 
     async fn fetch_members(&self, reads: &Reads) -> Result<(), Problem> {
-        if self.mirror.has_members.load(Acquire) {
+        if self.mirror.roster.read().is_whole() {
             return Ok(());
         }
+        let mut oldest = Seq::MAX;
         for from in (0..).step_by(limits::CALL_ITEMS) {
             let get = GetMembers {
                 group: self.group,
@@ -127,17 +127,18 @@ impl Feed {
             };
             let reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Feeds);
             let found = GetMembers::output(reply.await?.into_inner())?;
-            if found.stale {
+            // A group whose seal has yet to begin shows nothing else of its loss.
+            if found.stale || found.sealed {
                 return Err(access::unconfirmed());
             }
+            oldest = oldest.min(found.seq);
             let is_last = found.members.len() < limits::CALL_ITEMS;
-            let mut roster = self.mirror.roster.write();
-            found.members.into_iter().for_each(|row| roster.put(row));
+            self.mirror.roster.write().learn(found);
             if is_last {
                 break;
             }
         }
-        self.mirror.has_members.store(true, Release);
+        self.mirror.roster.write().finish(oldest);
         Ok(())
     }
 }

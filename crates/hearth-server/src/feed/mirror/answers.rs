@@ -53,6 +53,8 @@ impl Feed {
         (row.since <= admitted.until()).then_some(())?;
         count!("mirrored.inquiries");
         let reply = Members {
+            sealed: false,
+            lost: None,
             seq: admitted.until(),
             stale: false,
             members: vec![row],

@@ -14,8 +14,6 @@ mod answers;
 mod batches;
 mod recent;
 
-use std::sync::atomic::AtomicBool;
-
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::call::FoundPost;
 use hearth_core::{EditId, Effect, Entry, Hash, cbor};
@@ -33,9 +31,7 @@ const HEADERS: usize = 2 << 10;
 
 pub(super) struct Mirror {
     roster: RwLock<Roster>,
-    /// Set once all the members have been fetched.
-    has_members: AtomicBool,
-    /// They are fetched by a task of their own, since a reader whose socket is full stands still.
+    /// The members are fetched by a task of their own, since a reader whose socket is full stands still.
     fetches: Rounds<()>,
     posts: RwLock<Recent<EditId, FoundPost, POSTS>>,
     /// The headers that the present supplier has sent, or that have been shown to the host since it took over.
@@ -47,7 +43,6 @@ impl Mirror {
     pub(super) fn new(runtime: Handle) -> Self {
         Self {
             roster: RwLock::default(),
-            has_members: AtomicBool::new(false),
             fetches: Rounds::new(runtime),
             posts: RwLock::default(),
             headers: Mutex::default(),

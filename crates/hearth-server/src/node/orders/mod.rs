@@ -39,6 +39,7 @@ pub(crate) use self::extent::Extent;
 pub(crate) use self::halts::Halts;
 use self::spreading::Obey;
 pub(crate) use self::spreading::{CONFIRMED_FOR_MS, IsPurged, spread, spread_revoked};
+use super::unlisted::{Groups, Unlisted};
 use crate::node::{Node, Request, Unreachable};
 
 /// How often a node passes on the orders that the replicated catalog lacks.
@@ -61,9 +62,11 @@ pub(crate) struct Orders {
     is_failing: AtomicBool,
     /// The [halts](halts) that other nodes have told of. It is locked only while `book` is.
     halts: Mutex<Vec<Change>>,
+    /// The groups that were [found elsewhere](super::unlisted). Where both are held, `book` is locked first.
+    unlisted: Mutex<Unlisted>,
     /// The catalog as it is replicated.
     pub(crate) replicated: watch::Sender<Arc<Catalog>>,
-    /// The same, with the book applied.
+    /// The same, with the book, the halts and those groups applied.
     pub(crate) obeyed: watch::Sender<Arc<Catalog>>,
 }
 
@@ -89,6 +92,7 @@ impl Orders {
             is_failing: false.into(),
             book: book.into(),
             halts: Mutex::default(),
+            unlisted: Mutex::default(),
             replicated: Default::default(),
             obeyed: Default::default(),
         };
@@ -146,7 +150,28 @@ impl Orders {
         for halt in halts.iter() {
             Arc::make_mut(&mut catalog).apply(halt.clone());
         }
+        self.unlisted.lock().add_to(&mut catalog);
         self.obeyed.send_replace(catalog);
+    }
+
+    /// Lists groups that were found in `epoch`, until the replicated catalog has them.
+    pub(super) fn take_unlisted(&self, epoch: u64, groups: Groups) {
+        let book = self.book.lock();
+        let catalog = self.replicated.borrow().clone();
+        let has_news = self.unlisted.lock().take(&catalog, epoch, groups);
+        has_news.then(|| self.obey(&book, catalog));
+    }
+
+    pub(super) fn has_unlisted(&self) -> bool {
+        !self.unlisted.lock().is_empty()
+    }
+
+    /// Goes by the replicated catalog's groups alone, once a majority has confirmed that it is current.
+    pub(super) fn drop_unlisted(&self) {
+        let book = self.book.lock();
+        let catalog = self.replicated.borrow().clone();
+        *self.unlisted.lock() = Unlisted::default();
+        self.obey(&book, catalog);
     }
 
     /// Obeys halts that another node has told of.

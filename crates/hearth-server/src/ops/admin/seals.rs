@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Admin;
 use crate::api::xrpc::{self, Failure};
+use crate::door::access;
 use crate::node::{Node, Request};
 
 /// A node that takes longer is taken to be away.
@@ -40,6 +41,11 @@ impl Request for Question {
 pub(super) struct Sealed {
     pub(super) group: GroupId,
     pub(super) seal: Option<Box<Seal>>,
+    /// Whether its seal has gone, so that it is listed only for its devices.
+    pub(super) is_over: bool,
+    /// Whether its devices need vouching while it is private.
+    pub(super) is_wary: bool,
+    pub(super) is_private: bool,
 }
 
 /// The sealed groups, and the shards that could not be asked.
@@ -100,8 +106,16 @@ fn led_here(node: &Node, shards: &[ShardId], only: Option<GroupId>) -> Vec<(Shar
                 .is_due(epoch);
             let (head, pages) = reader.pages(&[PageKey::Core]).ok()?;
             let seal = pages[0].core()?.seal.clone().filter(|_| !is_due);
-            if head > 0 && (is_due || seal.is_some()) {
-                sealed.push(Sealed { group, seal });
+            let is_over = !is_due && seal.is_none();
+            let is_wary = access::is_wary(&reader, catalog.whole_since(shard) as u32).ok()?;
+            if head > 0 && (!is_over || is_wary) {
+                sealed.push(Sealed {
+                    group,
+                    seal,
+                    is_over,
+                    is_wary,
+                    is_private: !pages[0].core()?.is_public(),
+                });
             }
         }
         Some((shard, sealed))

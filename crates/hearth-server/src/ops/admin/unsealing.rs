@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use hearth_core::GroupId;
 use hearth_core::page::{Waiver, Waivers};
+use hearth_core::{Did, GroupId};
 
 use super::seals::{End, Question, Sealed, Seals};
 use super::short_id::whole_id;
@@ -28,6 +28,12 @@ pub(crate) struct UnsealArgs {
     /// Stops waiting for a member, by DID, or a closing, by id. That may show posts to someone who was shut out.
     #[arg(long, value_name = "NAME")]
     waive: Vec<Waiver>,
+    /// Lets every device read a private group without its root key's word. That may let in a stolen one.
+    #[arg(long)]
+    devices: bool,
+    /// The same for one member's devices.
+    #[arg(long, value_name = "DID", conflicts_with = "devices")]
+    devices_of: Vec<Did>,
     #[command(flatten)]
     node: AdminArgs,
 }
@@ -45,7 +51,9 @@ impl UnsealArgs {
         let client = self.node.client()?;
         let only = self.group.map(|it| whole_id(&client, &it)).transpose()?;
         let Seals { groups, .. } = client.post("/seals", &Question(only))?;
-        let changed = end_all(groups, &self.waive, |end| client.post("/seals/end", end))?;
+        let post = |end: &End| client.post("/seals/end", end);
+        let devices = (self.devices || !self.devices_of.is_empty()).then_some(&self.devices_of[..]);
+        let changed = end_all(groups, &self.waive, devices, post)?;
         println!("Seals that were ended or changed: {changed}.");
         show(&client, only)
     }
@@ -55,20 +63,24 @@ impl UnsealArgs {
 fn end_all(
     groups: Vec<Sealed>,
     names: &[Waiver],
+    devices: Option<&[Did]>,
     mut end: impl FnMut(&End) -> Result<bool>,
 ) -> Result<usize> {
     let (mut changed, mut failure) = (0, None);
-    for Sealed { group, seal } in groups {
-        if let Some(seal) = &seal {
-            if let Some(unknown) = names.iter().find(|it| !seal.waits_for(it)) {
-                bail!("the seal does not wait for {unknown}");
-            }
-            // Asking again would be rejected, and a shard stores only so many rejections at a time.
-            if names.is_empty() && seal.ended.is_some() {
-                continue;
-            }
+    for sealed in groups {
+        let (group, seal) = (sealed.group, sealed.seal.as_deref());
+        let is_awaited = |name| seal.map_or(!sealed.is_over, |it| it.waits_for(name));
+        if let Some(unknown) = names.iter().find(|it| !is_awaited(it)) {
+            bail!("the seal does not wait for {unknown}");
         }
-        let waive = Waivers::from_iter(names.iter().copied());
+        let waive = Waivers {
+            devices: devices.filter(|_| sealed.is_wary).map(<[_]>::to_vec),
+            ..Waivers::from_iter(names.iter().copied())
+        };
+        // Asking again would be rejected, and a shard stores only so many rejections at a time.
+        if waive == Waivers::default() && seal.map_or(sealed.is_over, |it| it.ended.is_some()) {
+            continue;
+        }
         match end(&End { group, waive }).with_context(|| format!("{group} is still sealed")) {
             Ok(is_changed) => changed += usize::from(is_changed),
             Err(error) => failure = failure.or(Some(error)),
@@ -83,7 +95,12 @@ fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
         unknown,
         given_up,
     } = client.post("/seals", &Question(only))?;
-    for Sealed { group, seal } in &groups {
+    let wary = groups
+        .iter()
+        .filter(|it| it.is_wary && it.is_private)
+        .count();
+    let groups = Vec::from_iter(groups.into_iter().filter(|it| !it.is_over));
+    for Sealed { group, seal, .. } in &groups {
         let Some(seal) = seal else {
             println!("{group}: sealed. None of its members has been back yet.");
             continue;
@@ -113,6 +130,12 @@ fn show(client: &AdminClient, only: Option<GroupId>) -> Result<()> {
         };
         println!("Nothing is sealed{rest}.");
     }
+    if wary > 0 {
+        println!(
+            "Private groups that a device reads only once its root key has vouched for it: {wary}. \
+             `unseal --devices` waives that."
+        );
+    }
     Ok(())
 }
 
@@ -126,6 +149,9 @@ mod tests {
     fn ending_all_seals_skips_those_that_have_ended_and_goes_on_past_a_failure() {
         let sealed = |number, ended| Sealed {
             group: GroupId([number; 20]),
+            is_over: false,
+            is_wary: false,
+            is_private: false,
             seal: Some(Box::new(Seal {
                 epoch: 2,
                 after: 1,
@@ -138,7 +164,7 @@ mod tests {
         };
         let groups = vec![sealed(1, Some(3)), sealed(2, None), sealed(3, None)];
         let mut asked = Vec::new();
-        let outcome = end_all(groups, &[], |end| {
+        let outcome = end_all(groups, &[], None, |end| {
             asked.push(end.group.0[0]);
             ensure!(asked.len() > 1, "no leader");
             Ok(true)

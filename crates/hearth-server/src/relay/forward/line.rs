@@ -15,10 +15,12 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use hearth_client::count;
 use hearth_core::GroupId;
+use hearth_core::limits::SHORT_BACKLOG_EDITS;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::seat::Flight;
+use crate::upstream::{Carrier, InLobby};
 
 /// The clients that may be knocking. It keeps every node's lobby from running empty.
 const KNOCKING: usize = 256;
@@ -28,8 +30,8 @@ const GROUP_KNOCKING: usize = 64;
 const GROUP_LINES: usize = 1024;
 /// A client counts as knocking for so long at most. One that reads nothing would never be seen to be served.
 const KNOCK: Duration = Duration::from_secs(10);
-/// A backlog of up to this many edits waits nowhere.
-const SHORT_EDITS: usize = 16;
+/// A node with a full lobby gives about this much credit at most to those who wait there.
+const LOBBY_CREDIT: u32 = 64;
 /// Backlog that comes after a pause this long is a new one.
 const PAUSE: Duration = Duration::from_secs(10);
 
@@ -61,6 +63,8 @@ pub(super) struct Waiting {
 
 pub(super) struct Knock {
     _permits: Permits,
+    /// Absent only until its runs have left.
+    lobby: Option<InLobby>,
     /// As its node last gave it.
     credit: u32,
     end: Pin<Box<Sleep>>,
@@ -103,7 +107,7 @@ impl Turn {
         match self {
             Self::Waiting(_) | Self::Knocking(_) => {}
             Self::Served(last) if is_busy || last.elapsed() < PAUSE => *last = Instant::now(),
-            _ if edits <= SHORT_EDITS && !is_busy => {}
+            _ if edits <= SHORT_BACKLOG_EDITS && !is_busy => {}
             _ => {
                 *self = Self::Waiting(Box::new(Waiting {
                     flights: Vec::new(),
@@ -145,7 +149,8 @@ impl Turn {
             let end = Box::pin(sleep(KNOCK));
             flights = self.end_wait(Self::Knocking(Box::new(Knock {
                 _permits,
-                credit,
+                lobby: None,
+                credit: credit.max(LOBBY_CREDIT),
                 end,
             })));
         }
@@ -155,6 +160,13 @@ impl Turn {
             *self = Self::Served(Instant::now());
         }
         flights
+    }
+
+    /// If it is knocking, that is now at the node of `carrier`.
+    pub(super) fn knock_at(&mut self, carrier: &Carrier) {
+        if let Self::Knocking(knock) = self {
+            knock.lobby = Some(carrier.enter_lobby());
+        }
     }
 
     /// The runs that waited, since a member is writing, and the edit may have to follow one of them.
@@ -215,9 +227,9 @@ mod tests {
         // A few may share the hot group's line.
         let others = (1..=8).map(|it| come(&line, GroupId([it; 20]), 64));
         assert!(others.filter(Turn::is_waiting).count() < 4);
-        assert!(!come(&line, hot, SHORT_EDITS).is_waiting());
+        assert!(!come(&line, hot, SHORT_BACKLOG_EDITS).is_waiting());
 
-        storm[0].heard(false, 32);
+        storm[0].heard(false, 48);
         assert_eq!(let_on(&mut storm), GROUP_KNOCKING);
         storm[0].heard(true, 32);
         storm[1].heard(false, 96);

@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::{Answered, Beat, ClientMessage, Outcome, Submission, Submit};
-use hearth_core::{GroupId, Wait, limits};
+use hearth_core::{Answer, GroupId, Wait, limits};
 
 use crate::admission::outline_of;
 use crate::upstream::{Carrier, Guest};
@@ -104,6 +104,11 @@ impl Seat {
         self.kinds.contains_key(&kind)
     }
 
+    /// Whether nothing that it was sent still needs an answer.
+    pub(super) fn is_idle(&self) -> bool {
+        self.flights.is_empty() && self.pings.is_empty() && !self.guest.is_lost()
+    }
+
     pub(super) fn has_backlog(&self) -> bool {
         self.class_bytes[Kind::BULK] > 0
     }
@@ -161,8 +166,10 @@ impl Seat {
         self.guest.send(message);
     }
 
+    /// Says whether the last live run among these was told to wait for another edit, if any is live.
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    pub(super) fn answered(&mut self, answers: &[Answered]) {
+    pub(super) fn answered(&mut self, answers: &[Answered]) -> Option<bool> {
+        let mut is_kept_waiting = None;
         for answered in answers {
             if matches!(answered.outcome, Outcome::Retry(it) if it.why == Wait::NoMajority) {
                 self.carrier.upstream.fault();
@@ -171,6 +178,13 @@ impl Seat {
             let Some(flight) = place.and_then(|place| self.flights.remove(place)) else {
                 continue;
             };
+            if !flight.kind.is_backlog {
+                let waits =
+                    |it: &Answer| matches!(it, Answer::Retry(it) if it.why == Wait::Waiting);
+                is_kept_waiting = Some(
+                    matches!(&answered.outcome, Outcome::Answers(all) if all.iter().any(waits)),
+                );
+            }
             self.class_bytes[flight.kind.class()] -= flight.size_bytes;
             if let Entry::Occupied(mut count) = self.kinds.entry(flight.kind) {
                 *count.get_mut() -= 1;
@@ -182,6 +196,7 @@ impl Seat {
         if self.flights.is_empty() {
             self.flights.shrink_to(4);
         }
+        is_kept_waiting
     }
 
     /// Passes a ping on if its pong must wait for something to arrive, and says whether it did.

@@ -206,6 +206,7 @@ impl Shelf {
             segment.writing = mem::take(&mut segment.unwritten).into();
             (segment.written, segment.writing.clone())
         });
+        self.state.lock().last_write_bytes = records.len() + records.len() / 4;
         write(&*file, offset, &records)?;
         self.with_segment(number, |segment| {
             segment.file = Some(file);

@@ -72,7 +72,7 @@ pub struct Extent(pub(super) Vec<(u32, u64)>);
 
 /// A moment in a shelf's erasures. Take one *before* checking a post's state, so that a body which
 /// was in flight during a retraction cannot be stored after it.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Ticket(u64);
 
 /// Part of the hash in a post's id, which also fixes its group and owner.
@@ -165,6 +165,15 @@ impl Shelf {
     /// See [`Ticket`].
     pub fn ticket(&self) -> Ticket {
         Ticket(self.state.lock().erasures)
+    }
+
+    /// Moves a ticket on to now. Gives a test of whether a post may have been erased in between.
+    pub fn take_erased_since(&self, ticket: &mut Ticket) -> impl Fn(&EditId) -> bool + use<> {
+        let state = self.state.lock();
+        let missed = (state.erasures - mem::replace(&mut ticket.0, state.erasures)) as usize;
+        let recent = state.recent.iter().rev().take(missed).copied();
+        let keys = (missed <= state.recent.len()).then(|| foldhash::HashSet::from_iter(recent));
+        move |post| keys.as_ref().is_none_or(|it| it.contains(&key(post)))
     }
 
     /// Stores a body that came late, unless its post may have been erased since `ticket`, or too

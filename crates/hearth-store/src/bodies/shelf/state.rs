@@ -43,6 +43,8 @@ pub(super) struct State {
     pub(super) spent: Vec<u32>,
     /// Those of them that could not be overwritten so far, in the order of their last tries.
     pub(super) stuck: Vec<u32>,
+    /// The length of the last write, which the next is likely to have too.
+    pub(super) last_write_bytes: usize,
     /// How often the shelf was tended.
     pub(super) rounds: u64,
     /// The copy of each record that is [moving](super::compact) to another file.
@@ -129,6 +131,9 @@ impl State {
         }
         let segment = self.segments.entry(self.newest).or_default();
         let offset = segment.len();
+        if segment.unwritten.is_empty() {
+            segment.unwritten.reserve(self.last_write_bytes);
+        }
         let length = segment::write(&mut segment.unwritten, label, post, body);
         Row {
             place: Place::new(self.newest, offset, length),

@@ -13,8 +13,10 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use hearth_client::Network;
+use hearth_client::replay::{self, Depth, Download, Request};
 use hearth_core::wire::call::Log;
-use hearth_core::{Effect, Entry};
+use hearth_core::{Device, Effect, Entry, SecretKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -207,16 +209,35 @@ impl Dev {
         }
     }
 
-    /// Checks a node's roots and verdicts, through a new personal server, which it returns.
-    fn check_log(&mut self, expected: &Expected) -> Cli {
-        let reader = self.add_reader(&expected.phrase);
-        for audit in &expected.audits {
-            audit.check(&reader.fresh(&audit.args()));
+    /// Audits groups with the `seed` of the host's key, or of their owner's root key. No device reads a private
+    /// one that has yet to be sealed, and its sealing would add entries.
+    fn check_roots(&self, seed: Vec<u8>, audits: &[Answer]) {
+        let root = Device::root(SecretKey::from_seed(&seed.try_into().unwrap()));
+        for audit in audits {
+            let network = Network::new(vec![self.process(NODE).address.parse().unwrap()]);
+            let group = audit.args[1].parse().unwrap();
+            let request = Request {
+                member: Some(root.clone()),
+                evidence: true,
+                newest: true,
+                ..Request::new(network, group)
+            };
+            let mut log = Download::start(request).unwrap();
+            let it = replay::check(&mut log, Depth::Audit, &mut |_, _| {}).unwrap();
+            audit.check(&json!({
+                "group": group, "sound": true, "seq": it.seq, "logRoot": it.log_root, "stateRoot": it.state_root,
+            }));
         }
+    }
+
+    /// Checks a node's roots and verdicts.
+    fn check_log(&self, expected: &Expected) {
+        let host = fs::read_to_string(self.file("authority/host.key")).unwrap();
+        let seed = data_encoding::HEXLOWER.decode(host.trim().as_bytes());
+        self.check_roots(seed.unwrap(), &expected.audits);
         let ids: Vec<_> = (expected.verdicts.iter().map(|it| it["id"].clone())).collect();
         let verdicts = self.verdicts(&expected.public, &ids);
         check_holds(&verdicts.into(), &expected.verdicts[..].into(), "verdicts");
-        reader
     }
 
     #[track_caller]
@@ -244,7 +265,11 @@ fn a_nodes_folder_and_a_members_export_give_the_same_roots_verdicts_and_bodies()
     for (mut dev, expected) in releases() {
         dev.add_lone_node(NODE);
         dev.start_node();
-        let reader = dev.check_log(&expected);
+        dev.check_log(&expected);
+        let reader = dev.add_reader(&expected.phrase);
+        for audit in &expected.audits {
+            audit.check(&reader.fresh(&audit.args()));
+        }
         for read in &expected.reads {
             read.check(&reader.fresh(&read.args()));
         }

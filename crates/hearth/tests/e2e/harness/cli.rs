@@ -4,7 +4,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use hearth_home::api::{self, Change, Client};
+use hearth_home::Client;
+use hearth_home::api::{self, Change};
 use serde_json::Value;
 
 use super::{HEARTH, PATIENCE, eventually};

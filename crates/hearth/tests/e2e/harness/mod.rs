@@ -9,6 +9,7 @@ mod scenes;
 mod slow_link;
 mod tab;
 mod tap;
+mod visitor;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub(crate) use self::mock_peer::{MockPeer, Question};
 pub(crate) use self::slow_link::{Narrows, counted_link, slow_link, thin_link};
 pub(crate) use self::tab::Tab;
 pub(crate) use self::tap::Tap;
+pub(crate) use self::visitor::{Visitor, trusting};
 pub(crate) use self::writer::Writer;
 
 pub(crate) const HEARTH: &str = env!("CARGO_BIN_EXE_hearth");
@@ -271,6 +273,11 @@ impl Dev {
                 !tasks().into_iter().flatten().flatten().any(runs)
             });
         }
+    }
+
+    /// Whether a process was started, and has not been ended by the test.
+    pub(crate) fn is_running(&self, name: &str) -> bool {
+        self.running.contains_key(name)
     }
 
     /// The id of a running process.

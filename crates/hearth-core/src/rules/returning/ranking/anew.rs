@@ -11,7 +11,7 @@ use crate::{Action, Earlier, Edit, EditId, Entry, Origin, Reason};
 
 /// Names the time at which a member last took a step in a seal. Any lost edit was written before that.
 #[derive(Serialize)]
-struct Resumed;
+pub(super) struct Resumed;
 
 impl Memo for Resumed {
     const KIND: &str = "resumed";
@@ -20,7 +20,7 @@ impl Memo for Resumed {
 
 /// Remembers the time of an edit about the seal.
 pub(in crate::rules) fn note_resumption(ledger: &mut impl Ledger, entry: &Entry, rules: u16) {
-    if rules >= SINCE_RULES && entry.seal_step().is_some() {
+    if rules >= SINCE_RULES && entry.moves_seal() {
         Resumed.put(ledger, &entry.time_ms);
     }
 }

@@ -59,7 +59,40 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Remove { member }
             | Action::Timeout { member, .. } => member,
             Action::Leave {} | Action::HandOver { .. } => self.signer.did,
-            _ => return Ok(Vec::new()),
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Ban { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => return Ok(Vec::new()),
         };
         let deeds = DeedsOf(member).get(self.ledger).map_err(Halt::Storage)?;
         let name = |id| Ok(Earlier::at(id, ranking.stamp(self.ledger, id)?.place));

@@ -2,7 +2,7 @@
 //!
 //! While it is lost, the earlier owner still rules, and may put the new one out or hand the group to someone else.
 //! So of two hand-overs that no log held together the older prevails, and it brings its *heir* back in. The edit that
-//! put them out still counts, and takes effect again if they have passed the group on when their standing is next settled.
+//! put them out still counts, and takes effect again if another returning hand-over takes the group from them.
 //! An heir's own hand-over counts in whichever log they made it, so nobody takes back what they have given away.
 
 use serde::Serialize;
@@ -57,6 +57,27 @@ impl<L: Ledger> Case<'_, L> {
             true => self.number_of(&did),
             false => Ok(None),
         }
+    }
+
+    /// The owner is about to lose the group by `hand_over`. If they were brought back in only to own it, and that
+    /// edit knew nothing of what had put them out, a sequel puts them out again.
+    pub(super) fn expel(&mut self, ranking: &Ranking, hand_over: &Stamp) -> Ruling<(), L> {
+        let owner = self.core()?.owner;
+        let did = self.member(owner)?.did;
+        if (Reinstated(did).get(self.ledger).map_err(Halt::Storage)?).is_none() {
+            return Ok(());
+        }
+        let standings = self.contest(ranking, Subject::Standing(did))?;
+        if let Some((out, &Value::Standing(to, hides))) = standings.winner()
+            && to != Standing::Active
+            && !hand_over.follows(out)
+            && self.member(owner)?.standing == Standing::Active
+        {
+            let mut effect = self.stand_hiding(did, to, hides)?;
+            self.end_invites(&mut effect)?;
+            (sequel::Rest::Expulsion(effect).leave(self.ledger)).map_err(Halt::Storage)?;
+        }
+        Ok(())
     }
 
     /// The change of standing that the row of `did` must now take, if any.

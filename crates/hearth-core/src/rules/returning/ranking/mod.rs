@@ -12,6 +12,7 @@
 mod anew;
 mod contest;
 mod deeds;
+mod disowned;
 mod heirs;
 mod lapses;
 mod past;
@@ -25,6 +26,7 @@ use std::collections::BTreeMap;
 pub(in crate::rules) use self::anew::note_resumption;
 pub(super) use self::contest::Contest;
 use self::contest::Setters;
+pub(in crate::rules) use self::disowned::hiding;
 pub(super) use self::past::Stamp;
 pub use self::past::{Past, PastOf};
 pub(super) use self::value::{Value, severity};

@@ -220,7 +220,9 @@ impl<L: Ledger> Case<'_, L> {
                     Some(member) => member,
                     None => self.active_since(ranking, did, winner)?,
                 };
-                self.own_again(member)
+                let effect = self.own_again(member)?;
+                self.expel(ranking, winner)?;
+                Ok(effect)
             }
             (&Subject::Holding(id, did), &Value::Forbids(is_withheld)) => {
                 let role = self.needs_role(id)?;

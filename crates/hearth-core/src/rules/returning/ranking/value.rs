@@ -81,7 +81,25 @@ impl Value {
                 ref list, below, ..
             } => Self::Pinned(list.clone(), below),
             Action::Unpin { ref list, .. } => Self::Unpinned(list.clone()),
-            _ => return [None, None],
+            Action::Found { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => return [None, None],
         };
         [Some(only), None]
     }

@@ -165,7 +165,7 @@ pub(super) fn role(group: &Group) -> Content {
 
 pub(super) async fn invite(group: &Group<'_>) -> Result<Content, Error> {
     let id = group.id;
-    let terms = group.look.home.db.read(move |db| sign_ups::terms(db, id));
+    let terms = group.look.app.db.read(move |db| sign_ups::terms(db, id));
     let how = match terms.await?.is_some_and(|it| it.people > 0) {
         true => "Whoever opens this link in a browser can join. It is shown only once.",
         false => {

@@ -56,10 +56,7 @@ fn reactions(group: &Group, shown: &Shown) -> Content {
 
 fn report(group: &Group, shown: &Shown) -> Content {
     group.load(&[PageKey::member(group.core.owner)]);
-    let moderators = group
-        .look
-        .home
-        .moderators_here(group.id, &group.look.me.did);
+    let moderators = group.look.app.moderators_here(group.id, &group.look.me.did);
     let names = Vec::from_iter(
         moderators
             .known

@@ -1,0 +1,132 @@
+//! Which devices are trusted to read a private group after a loss.
+//!
+//! Any device may be a stolen one whose revocation was lost, and its member may stay away for long after the
+//! seal has gone. So a device is trusted only as of the epoch for which its root key, which cannot be revoked, has
+//! vouched for it. All of a member's devices are trusted once a new edit lets that member in, or the operator
+//! waives them. The rules only keep this record, and nodes judge readers by it.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Lineage, lineage};
+use crate::page::SealStep;
+use crate::rules::decide::{Case, Halt, Ruling, ensure};
+use crate::rules::{Ledger, Memo};
+use crate::{Did, Effect, Entry, PublicKey, Reason, Seq, Standing, limits};
+
+/// The first version of the rules in which devices need vouching.
+pub const SINCE_RULES: u16 = 7;
+
+/// Names the epoch as of which every device in the group is trusted. Without it, that is the group's [newest](Lineage::epoch_at),
+/// so a loss that earlier rules saw through shuts nobody out.
+#[derive(Serialize)]
+pub struct AllTrusted;
+
+impl Memo for AllTrusted {
+    const KIND: &str = "all trusted";
+    type Value = u32;
+}
+
+/// Names a member's [`Trusted`] devices.
+#[derive(Serialize)]
+pub struct TrustedOf(pub Did);
+
+impl Memo for TrustedOf {
+    const KIND: &str = "trusted";
+    type Value = Trusted;
+}
+
+/// The epochs as of which a member's devices are trusted.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Trusted {
+    /// That of them all.
+    all: u32,
+    /// That of each one that was vouched for, oldest first.
+    devices: Vec<(PublicKey, u32)>,
+}
+
+impl Trusted {
+    /// The devices that are trusted after a loss that began `epoch`, unless all are.
+    pub fn only(&self, epoch: u32) -> Option<Vec<PublicKey>> {
+        let vouched = self.devices.iter().filter(|it| it.1 >= epoch);
+        (self.all < epoch).then(|| vouched.map(|it| it.0).collect())
+    }
+}
+
+/// A seal is about to begin, so trust stays with the epoch that the group had reached.
+pub(super) fn begin<L: Ledger>(
+    ledger: &mut L,
+    lineage: &Lineage,
+    epoch: u32,
+    rules: u16,
+) -> Result<(), L::Error> {
+    if rules >= SINCE_RULES && AllTrusted.get(ledger)?.is_none() {
+        // A group that seemed to be founded in this epoch has proved to be older.
+        let reached = Some(lineage.epoch_at(Seq::MAX)).filter(|it| *it < epoch);
+        AllTrusted.put(ledger, &reached.unwrap_or(1));
+    }
+    Ok(())
+}
+
+/// Remembers whom an entry trusts. `is_new` says that its edit was not taken back after a loss.
+pub(in crate::rules) fn note<L: Ledger>(
+    ledger: &mut L,
+    entry: &Entry,
+    is_new: bool,
+    rules: u16,
+) -> Result<(), L::Error> {
+    let members = match (&entry.effect, entry.seal_step()) {
+        _ if rules < SINCE_RULES => return Ok(()),
+        (_, Some(&SealStep::Vouched { epoch, ref devices })) => {
+            let mut trusted = TrustedOf(entry.author).get(ledger)?.unwrap_or_default();
+            let known = trusted.only(epoch).unwrap_or_default();
+            for key in devices.iter().filter(|it| !known.contains(it)) {
+                trusted.devices.retain(|it| it.0 != *key);
+                trusted.devices.push((*key, epoch));
+            }
+            let excess = (trusted.devices.len()).saturating_sub(2 * limits::REPORTED_DEVICES);
+            trusted.devices.drain(..excess);
+            TrustedOf(entry.author).put(ledger, &trusted);
+            return Ok(());
+        }
+        (_, Some(SealStep::Ended { waive })) => match &waive.devices {
+            Some(members) => members,
+            None => return Ok(()),
+        },
+        (Effect::Standing { did, to, .. }, _) if is_new && *to == Standing::Active => {
+            std::slice::from_ref(did)
+        }
+        _ => return Ok(()),
+    };
+    let Some(since) = lineage(ledger)?.latest() else {
+        return Ok(());
+    };
+    if members.is_empty() {
+        AllTrusted.put(ledger, &since.epoch);
+    }
+    for &did in members {
+        let (all, devices) = (since.epoch, Vec::new());
+        TrustedOf(did).put(ledger, &Trusted { all, devices });
+    }
+    Ok(())
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// The run has been checked to hold the root key's signature, so any device may bring it.
+    pub(in crate::rules) fn vouch(&mut self, epoch: u32, keys: &[PublicKey]) -> Ruling<Effect, L> {
+        ensure(self.rules >= SINCE_RULES, Reason::NotPermitted)?;
+        ensure(self.is_active()?, Reason::NotMember)?;
+        let since = lineage(self.ledger).map_err(Halt::Storage)?.latest();
+        let trusted = TrustedOf(self.signer.did).get(self.ledger);
+        let known = trusted
+            .map_err(Halt::Storage)?
+            .unwrap_or_default()
+            .only(epoch);
+        ensure(
+            since.is_some_and(|it| (2..=it.epoch).contains(&epoch))
+                && known.is_some_and(|known| keys.iter().any(|it| !known.contains(it))),
+            Reason::NoChange,
+        )?;
+        let devices = keys.to_vec();
+        Ok(SealStep::Vouched { epoch, devices }.into_effect(self.id))
+    }
+}

@@ -1,0 +1,31 @@
+//! What is known of the bans, removals and changes to private that later texts count on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::EditId;
+
+use super::Pair;
+
+#[derive(Default)]
+pub(crate) struct Guarding {
+    /// The edits that are stopped. The disk may not say so yet.
+    pub(crate) stopped: BTreeSet<EditId>,
+    /// The pending edits that would shut someone out, each with whether it is a resend.
+    pub(crate) pending: BTreeMap<EditId, bool>,
+    /// Those that have failed to.
+    pub(crate) failed: BTreeSet<(Pair, EditId)>,
+    /// Those of other devices, pending or failed, that no text of this one has named yet.
+    pub(crate) unnamed: BTreeSet<(Pair, EditId)>,
+    /// Those that an export has without a verdict. Its texts may come in a later request.
+    pub(crate) imported: BTreeSet<EditId>,
+}
+
+impl Guarding {
+    /// The newest failure of another device's that the host does not know this one to have heard of.
+    /// The next text names it, or the host would reject that text as written in ignorance.
+    pub(crate) fn take_unnamed(&mut self, pair: Pair) -> Option<EditId> {
+        let all = (pair, EditId([0; 28]))..=(pair, EditId([u8::MAX; 28]));
+        let failed = self.unnamed.extract_if(all, |it| self.failed.contains(it));
+        failed.last().map(|(_, id)| id)
+    }
+}

@@ -1,0 +1,56 @@
+//! Giving a private group the root key's word for a member's devices, which it wants after a loss.
+//!
+//! A server that has the root key gives it for every device that it does not know to be revoked. Any other
+//! gives the word that it has kept, if any.
+
+use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::GetAttestations;
+use hearth_core::{Action, Did, PublicKey, Seq, limits};
+
+use super::{Pair, Returner};
+use crate::Error;
+use crate::store::{members, settings};
+
+impl Returner {
+    /// Gives a group what word there is for devices that it lacks one for. Says whether nothing is left to give.
+    pub(crate) async fn send_vouch(&self, pair: Pair, epoch: Option<u32>) -> Result<bool, Error> {
+        let (group, author) = pair;
+        let device = self.link.lock_in(epoch)?.devices.get(&author).cloned();
+        let Some((device, of)) = device.zip(epoch.filter(|it| *it > 1)) else {
+            return Ok(true);
+        };
+        let word = match self.keys.load(author.root_key()?)? {
+            Some(root) => {
+                let devices = self.unrevoked_devices(author).await?;
+                Some(Action::vouch(&root.key(), of, devices))
+            }
+            None => self.db.read(move |db| settings::vouch(db, author)).await?,
+        };
+        let Some(ref word @ Action::Vouch { ref devices, .. }) = word else {
+            return Ok(true);
+        };
+        let question = GetAttestations {
+            group,
+            ids: Vec::new(),
+            closings_after: Seq::from(u32::MAX),
+        };
+        let vouched = match self.link.call(&device, question).await {
+            Ok(found) if !found.stale => found.vouched,
+            Err(problem) if problem.error == ProblemCode::NotFound => None,
+            _ => return Ok(false),
+        };
+        if vouched.is_none_or(|known| devices.iter().all(|it| known.contains(it))) {
+            return Ok(true);
+        }
+        (self.tell_host(pair, epoch, vec![(word.clone(), Vec::new())])).await
+    }
+
+    /// The member's devices that are not known to be revoked, beginning with this one.
+    pub(super) async fn unrevoked_devices(&self, did: Did) -> Result<Vec<PublicKey>, Error> {
+        let known = self.db.read(move |db| members::devices(db, &did)).await?;
+        let own = (self.link.lock().devices.get(&did)).map(|it| it.key.public());
+        let others = known.iter().filter(|it| !it.revoked && Some(it.key) != own);
+        let keys = own.into_iter().chain(others.map(|it| it.key));
+        Ok(keys.take(limits::REPORTED_DEVICES).collect())
+    }
+}

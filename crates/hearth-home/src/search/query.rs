@@ -1,0 +1,233 @@
+//! What a search asks for, and which texts match it.
+
+use std::collections::HashMap;
+
+use hearth_core::{Record, text};
+use rust_stemmers::{Algorithm, Stemmer};
+
+use crate::views::directory::words_of;
+
+/// The most words whose folding is remembered, and the longest.
+const KNOWN_WORDS: usize = 50_000;
+const KNOWN_WORD_BYTES: usize = 64;
+/// A shorter beginning of a word says too little of what it is.
+const ROOT_LETTERS: usize = 3;
+const QUOTES: [char; 6] = ['"', '“', '”', '„', '«', '»'];
+
+/// Words, and the values of any `from:` and `in:` among them.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Query {
+    pub(crate) words: Words,
+    pub(crate) authors: Vec<String>,
+    pub(crate) channels: Vec<String>,
+}
+
+/// Words that a post must all have, in its text or its files' names. Each may be part of a longer word, or be
+/// another form of the same English word. Case, accents and the way that letters are composed do not count.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Words(Vec<Word>);
+
+#[derive(Clone, Debug, PartialEq)]
+struct Word {
+    folded: String,
+    /// What every form of it begins with.
+    root: String,
+    stem: Option<String>,
+}
+
+impl Query {
+    pub(crate) fn new(text: &str) -> Self {
+        let (mut query, mut words, mut is_quoted) = (Self::default(), String::new(), false);
+        let pieces = text.split(|letter: char| {
+            is_quoted ^= QUOTES.contains(&letter);
+            letter.is_whitespace() && !is_quoted
+        });
+        for piece in pieces {
+            let (key, value) = piece.split_once(':').unwrap_or_default();
+            let value = value.trim_matches(QUOTES);
+            let without = |sign| value.strip_prefix(sign).unwrap_or(value).to_owned();
+            match &*key.to_ascii_lowercase() {
+                "from" if !value.is_empty() => query.authors.push(without('@')),
+                "in" if !value.is_empty() => query.channels.push(without('#')),
+                _ => words.extend([piece, " "]),
+            }
+        }
+        query.words = Words::new(&words);
+        query
+    }
+
+    /// Whether it has a `from:` or an `in:`.
+    pub(crate) fn is_narrowed(&self) -> bool {
+        !(self.authors.is_empty() && self.channels.is_empty())
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.words.is_empty() && !self.is_narrowed()
+    }
+}
+
+impl Words {
+    pub(crate) fn new(text: &str) -> Self {
+        Self(Vec::from_iter(
+            words_of(&text.replace('\0', " "))
+                .into_iter()
+                .map(Word::new),
+        ))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What every text that matches contains.
+    pub(super) fn roots(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|it| &*it.root)
+    }
+
+    /// Whether a [folded](Folding) text has them all.
+    pub(crate) fn are_in(&self, folded: &str) -> bool {
+        self.0.iter().all(|it| it.is_in(folded))
+    }
+}
+
+fn stem_of(word: &str) -> String {
+    Stemmer::create(Algorithm::English).stem(word).into()
+}
+
+impl Word {
+    fn new(folded: String) -> Self {
+        let stem = folded
+            .bytes()
+            .all(|it| it.is_ascii_lowercase())
+            .then(|| stem_of(&folded));
+        // A stem's last letter need not be in every form, as with "hoping" and "hope", or "pony" and "poni".
+        let stem_root = stem.as_deref().map(|stem| {
+            let shorter = stem.strip_suffix(['e', 'i', 'l']);
+            shorter
+                .filter(|it| it.len() >= ROOT_LETTERS)
+                .unwrap_or(stem)
+        });
+        match stem_root.filter(|it| it.len() >= ROOT_LETTERS && folded.starts_with(it)) {
+            Some(root) => Self {
+                root: root.into(),
+                folded,
+                stem,
+            },
+            None => Self {
+                root: folded.clone(),
+                folded,
+                stem: None,
+            },
+        }
+    }
+
+    fn is_in(&self, text: &str) -> bool {
+        let is_a_form =
+            |word: &str| word.starts_with(&self.root) && Some(stem_of(word)) == self.stem;
+        text.contains(&self.folded)
+            || self.stem.is_some() && text.split(|it: char| !it.is_alphanumeric()).any(is_a_form)
+    }
+}
+
+/// Folds many texts. It remembers their words, since folding one takes far longer than looking it up. So it
+/// must not outlast the work at hand.
+#[derive(Default)]
+pub(crate) struct Folding(HashMap<String, String>);
+
+impl Folding {
+    /// A post's text and its files' names, folded. A record of another kind has none.
+    pub(crate) fn of_body(&mut self, body: &[u8]) -> String {
+        let record = Record::read(body);
+        self.of(record.iter().flat_map(|it| {
+            let names = it.attachments.iter().map(|file| &*file.name);
+            names.chain([&*it.text])
+        }))
+    }
+
+    pub(crate) fn of<'a>(&mut self, texts: impl Iterator<Item = &'a str>) -> String {
+        let mut folded = String::new();
+        for word in texts.flat_map(|it| it.split(|it: char| it.is_ascii_whitespace() || it == '\0'))
+        {
+            if word.is_ascii() {
+                folded.extend(word.chars().map(|it| it.to_ascii_lowercase()));
+            } else if let Some(known) = self.0.get(word) {
+                folded.push_str(known);
+            } else {
+                let new = text::fold(word);
+                folded.push_str(&new);
+                if self.0.len() < KNOWN_WORDS && word.len() <= KNOWN_WORD_BYTES {
+                    self.0.insert(word.into(), new);
+                }
+            }
+            folded.push(' ');
+        }
+        folded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn finds(words: &str, text: &str) -> bool {
+        let (words, folded) = (Words::new(words), Folding::default().of([text].into_iter()));
+        let is_found = words.are_in(&folded);
+        assert!(!is_found || words.roots().all(|it| folded.contains(it)));
+        is_found
+    }
+
+    #[test]
+    fn a_word_finds_its_other_forms_and_no_other_word_with_the_same_beginning() {
+        for (a, b) in [
+            ("glazing", "Glazed!"),
+            ("ponies", "pony"),
+            ("running", "runs"),
+            ("hoping", "hope"),
+        ] {
+            assert!(finds(a, b) && finds(&b.replace('!', ""), a), "{a} {b}");
+        }
+        assert!(
+            !finds("running", "rung") && !finds("ponies", "pond") && !finds("hoping", "hopping")
+        );
+    }
+
+    #[test]
+    fn every_word_of_a_long_query_counts() {
+        let text = Vec::from_iter((10..50).map(|it| it.to_string())).join(" ");
+        assert!(finds(&text, &text) && !finds(&format!("{text} kiln"), &text));
+    }
+
+    #[test]
+    fn folding_word_by_word_finds_what_folding_the_whole_text_does() {
+        let pieces = [
+            "a", "B", "É", "e", "\u{301}", "ß", "ﬁ", "Ё", "ς", "Σ", " ", "\n", "\u{a0}",
+            "\u{200d}", "👍", "İ",
+        ];
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut draw = |most| {
+            let length = rng.random_range(0..most);
+            String::from_iter((0..length).map(|_| *pieces.choose(&mut rng).unwrap()))
+        };
+        for _ in 0..200 {
+            let words = draw(4);
+            for text in (0..30).map(|_| draw(12)) {
+                let is_in = words_of(&words)
+                    .iter()
+                    .all(|it| text::fold(&text).contains(it));
+                assert_eq!(finds(&words, &text), is_in, "{words:?} in {text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn from_and_in_take_quoted_names_and_are_plain_words_inside_quotes() {
+        let query = Query::new("From:\"Ada Lee\" kiln in:#general from:@bo \"in:stock\" in:");
+        assert_eq!(query.authors, ["Ada Lee", "bo"]);
+        assert_eq!(query.channels, ["general"]);
+        assert_eq!(query.words, Words::new("kiln in:stock in:"));
+    }
+}

@@ -1,0 +1,64 @@
+//! Making, ending and checking the tokens of bots and apps.
+
+use crate::Error;
+use crate::api::{NewToken, Tokens};
+use crate::members::Member;
+use crate::store::app_tokens;
+use crate::web::App;
+use hearth_core::{Did, Hash, Invalid, limits};
+
+impl App {
+    pub(crate) async fn create_token(
+        &self,
+        member: &Member,
+        name: String,
+    ) -> Result<NewToken, Error> {
+        Invalid::within("a token's name in bytes", name.len(), limits::NAME_BYTES)?;
+        let (did, era, token) = (
+            member.did,
+            self.site.era(),
+            Hash(rand::random()).to_string(),
+        );
+        let hash = Hash::of(&[token.as_bytes()]);
+        self.db
+            .write(move |db| app_tokens::put(db, era, &did, &name, hash))
+            .await?;
+        let lasts = self.site.has_proxy();
+        Ok(NewToken { token, lasts })
+    }
+
+    pub(crate) async fn revoke_token(
+        &self,
+        member: &Member,
+        name: String,
+    ) -> Result<Tokens, Error> {
+        let did = member.did;
+        match self
+            .db
+            .write_urgently(move |db| app_tokens::remove(db, &did, &name))
+            .await?
+        {
+            true => self.tokens(member).await,
+            false => Err(Error::NotFound(
+                "you have no token of that name; see `hearth token list`".into(),
+            )),
+        }
+    }
+
+    pub(crate) async fn tokens(&self, member: &Member) -> Result<Tokens, Error> {
+        let (did, era) = (member.did, self.site.era());
+        let tokens = self
+            .db
+            .read(move |db| app_tokens::names(db, era, &did))
+            .await?;
+        Ok(Tokens { tokens })
+    }
+
+    /// The member whom the token with this hash acts for, while it is in force.
+    pub(crate) async fn app_member(&self, hash: Hash) -> Result<Option<Did>, Error> {
+        let era = self.site.era();
+        self.db
+            .read(move |db| app_tokens::member(db, era, hash))
+            .await
+    }
+}

@@ -1,0 +1,182 @@
+//! The community's own node: its folder, its addresses and how it is started.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use hearth_core::Did;
+use hearth_server::Config;
+use hearth_server::ops::admin::AdminArgs;
+use hearth_server::ops::cluster::Addresses;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
+use tokio::process::Command;
+
+use super::child;
+use super::domain::Domain;
+
+/// The node is the one that founded its cluster.
+const NUMBER: u16 = 1;
+/// The node of a run that was killed takes a moment to let go of its port.
+const PORT_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub(super) struct Node {
+    /// The community's folder.
+    folder: PathBuf,
+    pub(super) domain: Domain,
+    /// What its file says, or will say.
+    config: Config,
+}
+
+impl Node {
+    /// Reads the node's settings if it has any yet, and gives it these addresses.
+    pub(super) async fn open(
+        folder: &Path,
+        addresses: Option<&Addresses>,
+        domain: &Domain,
+        was_founded: bool,
+    ) -> Result<Self> {
+        let path = config_file(folder);
+        ensure!(
+            path.exists() || !was_founded,
+            "this folder had a node, and {} is gone; put it back, or restore the cluster from a \
+             backup and move its node-1 here",
+            path.display()
+        );
+        // A first run makes the owner before the node. Another owner could not even read the node's groups.
+        ensure!(
+            !path.exists() || was_founded || folder.join("home").exists(),
+            "{} has a node, but no community.json or home/ to say whose it is; put either back from a backup",
+            folder.display()
+        );
+        let stored = path.exists().then(|| Config::load(&path)).transpose()?;
+        let mut config = stored.clone().unwrap_or_default();
+        if let Some(given) = addresses {
+            ensure!(
+                given.zone.is_empty() && given.url.is_none(),
+                "--node takes only addresses; the URL is the domain's, and `hearth cluster label` sets a zone"
+            );
+            ensure!(
+                given.dial.is_some() || !given.peer.ip().is_unspecified(),
+                "other nodes cannot dial {}; add the address that they should dial as a fourth",
+                given.peer
+            );
+            (config.listen, config.admin_listen) = (given.client, given.admin);
+            config.peer_listen = given.peer;
+            let dial = given.dial.clone().unwrap_or_else(|| given.peer.to_string());
+            config.peers.insert(NUMBER, dial);
+        }
+        ensure!(
+            config.listen.ip().is_loopback() && config.admin_listen.ip().is_loopback(),
+            "the node has no TLS of its own, so CLIENT and ADMIN must be on loopback; give others with --node"
+        );
+        ensure!(
+            config.tls.is_none(),
+            "the node is behind this program's TLS; take [tls] out of {}",
+            path.display()
+        );
+        ensure!(
+            [config.listen, config.peer_listen, config.admin_listen]
+                .iter()
+                .all(|it| it.port() != 0),
+            "the node needs ports that last; give others than 0 with --node"
+        );
+        // A new personal server would take whichever host answers there for its own.
+        let since = Instant::now();
+        while let Err(error) = TcpListener::bind(config.listen) {
+            ensure!(
+                was_founded && since.elapsed() < PORT_PATIENCE,
+                "the node cannot listen on {} ({error}); free it, or give other addresses with --node",
+                config.listen
+            );
+            tokio::time::sleep(PORT_PATIENCE / 200).await;
+        }
+        if stored.is_some_and(|it| it != config) {
+            save(&config, &path)?;
+        }
+        Ok(Self {
+            folder: folder.into(),
+            domain: domain.clone(),
+            config,
+        })
+    }
+
+    pub(super) fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// The address that clients are told.
+    pub(super) fn url(&self) -> String {
+        self.domain.url("wss")
+    }
+
+    /// Writes a cluster of one node, in which only `owner` may found groups, unless it is there. One that was
+    /// restored from a backup is there, and has no founder.
+    pub(super) async fn lay_out(&self, owner: Did) -> Result<()> {
+        let (path, mut config) = (config_file(&self.folder), self.config.clone());
+        if path.exists() {
+            if config.founders.is_empty() && !config.anyone_may_found {
+                config.founders.push(owner);
+                save(&config, &path)?;
+            }
+            return Ok(());
+        }
+        let mut addresses = [config.listen, config.peer_listen, config.admin_listen]
+            .map(|it| it.to_string())
+            .to_vec();
+        addresses.extend(config.peers.get(&NUMBER).cloned());
+        addresses.push(format!("url={}", self.url()));
+        let mut init = child::command("cluster")?;
+        init.args([
+            "init",
+            "--founder",
+            owner.as_str(),
+            "--node",
+            &addresses.join(","),
+        ]);
+        let status = init.arg("--dir").arg(&self.folder).status().await?;
+        ensure!(status.success(), "cannot write the node, as it says above");
+        Ok(())
+    }
+
+    pub(super) fn command(&self) -> Result<Command> {
+        let mut command = child::command("server")?;
+        command.arg("--config").arg(config_file(&self.folder));
+        command.arg("--behind-proxy");
+        for url in self.config.proxy_urls.iter().chain([&self.url()]) {
+            command.args(["--proxy-url", url]);
+        }
+        Ok(command)
+    }
+
+    /// Has the cluster tell clients that the node is at the domain, if it tells them no address, or if the
+    /// domain `is_new`. Any other address is the operator's own choice.
+    pub(super) fn announce_url(&self, is_new: bool) -> Result<()> {
+        let operator = AdminArgs {
+            config: Some(config_file(&self.folder)),
+            ..AdminArgs::default()
+        };
+        let operator = operator.client()?;
+        let cluster: Value = operator.get("/cluster")?;
+        let mut nodes = cluster["nodes"].as_array().into_iter().flatten();
+        let listed = nodes.find(|it| it["node"] == NUMBER);
+        if listed.context("the cluster does not list it")?["url"].is_null() || is_new {
+            let change = json!({"node": NUMBER, "url": self.url()});
+            operator.post::<IgnoredAny>("/cluster/node", &change)?;
+        }
+        Ok(())
+    }
+}
+
+fn config_file(folder: &Path) -> PathBuf {
+    folder.join(format!("node-{NUMBER}/config.toml"))
+}
+
+fn save(config: &Config, path: &Path) -> Result<()> {
+    let draft = path.with_extension("new");
+    config.save(&draft)?;
+    fs::rename(draft, path).with_context(|| format!("cannot write {}", path.display()))
+}
