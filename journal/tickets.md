@@ -1,47 +1,73 @@
 # Coming back from a clean reboot beside a dead node
 
-**This is not built into the product.** The wait remains, and `status` names it.
-
 ## The problem
 
-One of three nodes is dead. A second is shut down cleanly and rebooted. Two replicas run and have every edit, but nothing is saved until `go-on --accept-loss`. The node cannot tell its disk from an
+One of three nodes is dead. A second is shut down cleanly and rebooted. Two replicas run and have every edit, but nothing was saved until `go-on --accept-loss` (`second-node-reboots-beside-dead-one`). The node cannot tell its disk from an
 [image](bugs/whole-machine-goes-back.md), and a mark of a clean stop would be in the image too. So the proof must lie on another machine.
 
 ## The rule
 
-A node B that stops while a peer is away leaves a *ticket*.
+B stops while a shard needs it for a majority. The other voters of its shards that it hears are the *holders*, and the rest are *absent*. The code is `consensus/ticket.rs`.
 
-1. B stops taking part, syncs its log with a random ticket and the names of the peers that it hears, and only then gives the ticket to those *holders*. They keep it in memory.
-2. A start from a disk with a ticket takes no part in anything until it has an answer. It asks each holder, with a random number for this start.
-3. A holder grants the ticket to the first start that asks, and to no other. A holder that lacks the ticket, as after its own restart, says that it is void.
-4. If all holders grant it, B counts as only restarted. If any says that it is void, B goes on as it does today.
+1. B asks each holder for a random number, and names the absent. A holder keeps its number in memory, for ten minutes by its own clocks.
+2. B stores the numbers in one job of its log, and starts no job after that. It confirms no directive or revocation from then on.
+3. A start from a disk with a ticket takes no part, and confirms nothing, until a holder has answered or ten minutes have passed. It shows each holder its number, with a random *claim*.
+4. A holder grants one claim, and only if it has heard no other start of B and none of the absent.
+5. If all grant it, B keeps its Raft identities. Otherwise it goes on as it did before tickets.
 
 ## The safety argument
 
-The claim is that a start which is granted the ticket has all that B ever acknowledged.
+A start that all holders grant has all that B ever acknowledged.
 
-- All that B acknowledged before the ticket is on any disk that has the ticket, since they were synced in that order and B then fell silent.
-- Suppose that another start acknowledged something later. If it ran from a disk with the ticket, it had an answer first. If that was a grant, the holder refuses this start.
-  If it was a voiding, that holder has no ticket or has granted it to a third start, and so refuses this start too. One refusal is enough, since a grant needs every holder.
-- A holder cannot go back to an unused ticket, since it keeps tickets only in memory. An image with its memory is beyond today's rule too.
+- The stopping run acknowledges only what it has synced, and the ticket is its last write. So any disk with the ticket has all of that.
+- Take another start from a disk with the ticket. If a holder answered it, that holder refuses this start. If it waited ten minutes, the numbers have lapsed, since they were drawn before the ticket was stored.
+- Take another start from an older image or an empty folder. It has new identities. No holder heard it or any of the absent, so it spoke only with the absent. B leaves a ticket only if they are a minority of each of its shards, so they could not give it a vote.
+- A holder cannot go back to an unused number, since it has that only in memory.
 
-## Where it does not hold
+## The price, which no design avoids
 
-The second step covers only starts from a disk that has the ticket. Four cases fall outside it, or make it cost something.
+A ticket hands B's vote to the holders. If A and an image of B may be a majority without asking C, then B and C must not be one without asking A, or letting time pass. A cannot tell "B is rebooting" from "I am cut off, and B and C go on".
+So even a mere restart of B's process waits, if C has returned and A is silent. Before, it never did. Three things keep that rare and short.
 
-| Case | What goes wrong |
+- No ticket is left while every shard could do without B.
+- None is left within 30 seconds of another node's clean stop. Without that, stopping three nodes in turn and starting the first two would wait for the third.
+- The ticket lapses. Ten minutes is a guess at the slowest ordinary reboot, and is also the longest wait.
+
+## What the first draft got wrong
+
+The [first draft](experiments/tickets/consensus.patch) had B draw the number and give it out after its sync. It was not landed, for four open cases.
+
+| Case | Now |
 |---|---|
-| B starts from an empty disk, or from an image older than the ticket, while the holders are cut off. The disk with the ticket returns later. | That start never knew of the ticket. Raft is safe, since it had new identities that only a majority without B could admit. But nodes, and not identities, confirm revocations and texts, so B may have confirmed one that it now lacks. |
-| The operator uses `go-on` or `recover` while the holders are cut off, and an image with the ticket returns later. | B and the holders then form a majority that lacks what B saved with the others. Today they would wait. Forbidding those commands would leave no way out when a holder is dead. |
-| Only B's process restarts. | It must redeem the ticket too, or it could save edits with a returning node and leave the ticket good for an image. So it waits if the holder has gone meanwhile. Today a restart never waits. |
-| The rest of the server runs before the answer. | It confirms orders, revocations and texts without asking consensus, so each of those needs a gate. |
+| An older image or an empty folder starts while the holders are cut off. | Closed for the log and for revocations, by the absent being a minority. A holder must also void the ticket when it hears one of the absent, since a survey is relayed across a broken link. **Open for directives,** which need no majority: see below. |
+| The operator uses `go-on` or `recover` while a holder is only cut off. | The word now includes that the absent nodes are stopped, and a false one matters for ten minutes at most. To wait that time out would have made the way out useless. |
+| Only the process restarts. | It waits for an answer, as above. |
+| The rest of the server confirms things before the answer. | One gate in `obey`, which is asked after the store. Texts need none: no post can be saved without a holder, and the body store still takes the start for a reboot and compares. |
 
-The first and last have a likely cure: a grant restores only the Raft identities, and the node still has to be [told again](bugs/reboot-without-catalog-stops-groups.md) before it counts in a lease.
-But beside a dead node that is the very wait that the ticket was meant to end. The second could be closed by a ticket that lapses after some minutes, which `go-on` and `recover` then wait out.
+Reading the draft again found two more faults. A reboot, followed by a restart of the process before any answer, passed for a mere restart, so `needs_grant` is now stored. And a holder that was frozen could take a number long after
+B had waited out its lapse, so the holder now draws the number before B stores it. That also made the draft's silencing of the stopping node needless: to stop writing is enough.
 
-## Why it was not landed
+**What is left.** An image from before the ticket starts, beside a returned C and with A cut off, and confirms a directive. Within ten minutes of the stop the disk with the ticket replaces it, C goes, and A is back. A and B then lack the directive until C returns.
+Closing that means that no rebooted node confirms a directive, which would fail `purge` and `remove` after every power cut beside a dead node. Not chosen.
 
-The argument holds for the log, but not yet for revocations or after an operator's word. A rule that ends a wait and sometimes lets a revoked device back in is worse than the wait.
+## Not chosen
 
-[`consensus.patch`](experiments/tickets/consensus.patch) has the rule for consensus alone, and two stories for the simulator. One takes an image at each millisecond of a stop and a start. The server never calls it.
-The story of a clean reboot passes with three and five nodes. That of the images has 2,400 runs, and passes too.
+- **One holder.** It is enough for starts that have the ticket, but an older image could then resume by a survey that the holder never hears of.
+- **A ticket at every clean stop.** It would cover a node that dies while B reboots only if one holder's grant were enough, and then two images could each get one.
+
+## Tests
+
+`tests/stories/tickets.rs` in the simulator takes an image at each millisecond of a stop and a start under load (320 runs), and runs random orders of stops, images and cuts (40 seeds; 200 were run once, and `TICKET_SEEDS` runs more).
+The random story first failed in its own set-up, which killed C before B had its vote back. Each rule was then switched off in turn:
+
+| Without | Stories that fail |
+|---|---|
+| The grant | 5 |
+| The holder's voiding | 2 |
+| The lapse | 2 |
+| The wait after a mere restart | 4, with the sweep and the random one |
+| The stored `needs_grant` | 1 |
+| The end of writing | 1 |
+| A new claim after a reboot | None. The holder's [memory of B's runs](../crates/hearth-replica/src/consensus/witness.rs) or its voiding catches the image first in every story that was tried. |
+
+On real processes there is `a_node_that_was_shut_down_cleanly_beside_a_dead_one_comes_back_by_itself_and_its_image_does_not`.

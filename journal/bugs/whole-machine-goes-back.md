@@ -9,7 +9,7 @@
 - **Tests.** `tests/stories/reboots.rs` in the simulator, where every power cut now empties that memory. On real processes, `a_machine_that_went_back_whole_gives_no_number_twice`, with and without a reboot,
   and `after_a_power_cut_all_nodes_go_on_by_themselves_and_a_majority_on_the_operators_word`.
   The stories in which only peers can catch a rollback run both with a reboot and without, since this rule would otherwise pass them by itself.
-- **Cost.** A shard that needs a rebooted node for its majority waits for all its other nodes, or for the operator. That includes the first start after an upgrade from 0.2.0. Resuming after a power cut waits a second for the survey.
+- **Cost.** A shard that needs a rebooted node for its majority waits for all its other nodes, or for the operator, unless a clean stop left a [ticket](../tickets.md). That includes the first start after an upgrade from 0.2.0. Resuming after a power cut waits a second for the survey.
   A rebooted node serves no stale reads until then. Each job of the log writes one more slot, to memory.
 - **Not chosen.** Keeping the identity, and waiting until enough peers have compared their memory of the node. A leader stores that memory only with its next write, so one that loses power just after a commit
   would confirm an image that lacks it. `the_last_holder_of_a_write_prevails_though_it_remembers_nothing_against_the_others` shows that case.

@@ -33,6 +33,8 @@ use crate::workers::Workers;
 const HAND_OVER_WAIT: Duration = Duration::from_secs(2);
 /// How long it then goes on, so that answers which are under way reach their clients.
 const LAST_ANSWERS_WAIT: Duration = Duration::from_millis(50);
+/// How long it tries to leave a ticket. That takes a round trip and a write, once a silent peer is known to be away.
+const TICKET_WAIT: Duration = Duration::from_secs(5);
 /// How long a node waits for its threads to end. A broken disk may hold them for ever.
 const THREADS_WAIT: Duration = Duration::from_secs(20);
 
@@ -228,6 +230,9 @@ impl Running {
                 sleep(LAST_ANSWERS_WAIT).await;
             }
             self.host.bodies.stop(hands_over).await;
+            if hands_over {
+                timeout(TICKET_WAIT, node.leave_ticket()).await.ok();
+            }
         };
         let served = self.runtime.block_on(async {
             tokio::select! {

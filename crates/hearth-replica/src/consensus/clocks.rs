@@ -26,7 +26,7 @@ pub(super) struct Clocks {
 
 /// What a wall clock showed, and when that was on this node's steady clock.
 #[derive(Clone, Copy, Default)]
-struct Reading {
+pub(super) struct Reading {
     wall_ms: u64,
     steady_ms: u64,
 }
@@ -34,6 +34,16 @@ struct Reading {
 impl Clocks {
     pub(super) fn own_ms(&self) -> u64 {
         self.own.wall_ms
+    }
+
+    pub(super) fn now(&self) -> Reading {
+        self.own
+    }
+
+    /// The time since `then` by whichever clock says more. The steady one may stand still while the machine sleeps.
+    pub(super) fn longest_since(&self, then: Reading) -> u64 {
+        let steady_ms = self.own.steady_ms.saturating_sub(then.steady_ms);
+        steady_ms.max(self.own.wall_ms.saturating_sub(then.wall_ms))
     }
 
     pub(super) fn hear(&mut self, peer: NodeId, wall_ms: u64) {

@@ -63,10 +63,11 @@ impl Consensus {
 
     /// Reads a packet's header, and says whether its messages may be read.
     fn believe(&mut self, from: NodeId, packet: &Packet) -> bool {
-        let (host, record) = (&mut self.host, &mut self.record);
-        if host.catalog.duty(from) == Some(Duty::Removed) {
+        if self.host.catalog.duty(from) == Some(Duty::Removed) {
             return false;
         }
+        self.hear_of_tickets(from, packet.testimony.nonce(), &packet.tickets);
+        let (host, record) = (&mut self.host, &mut self.record);
         let peer = host.peers.all.entry(from).or_default();
         if let (Some(mine), Some(theirs)) = (record.cluster, packet.cluster)
             && mine != theirs

@@ -26,6 +26,7 @@ pub struct Packet {
     /// The random name of the sender's cluster, once it has one.
     pub(super) cluster: Option<u64>,
     pub(super) testimony: Testimony,
+    pub(super) tickets: super::ticket::Talk,
     pub(super) fitness: Fitness,
     /// The sender's copies that are not sound.
     pub(super) ailments: BTreeMap<ShardId, Ailment>,

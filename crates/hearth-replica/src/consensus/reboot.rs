@@ -6,7 +6,8 @@
 //! advanced log, which has every saved command as long as only a minority went back.
 //!
 //! So a shard waits while it needs such a node for a majority, and another is away: those two may have
-//! saved something that only the absent one still has. The operator can accept that risk.
+//! saved something that only the absent one still has. The operator can accept that risk. A node that
+//! stops cleanly beside an absent one avoids the wait by a [ticket](super::ticket).
 //!
 //! A replica that votes alone has nobody to compare logs with. But its disk may be from before the shard
 //! moved or grew, so the node waits until every other has spoken, and could have shown it to be old.
@@ -89,7 +90,11 @@ impl Consensus {
 
     /// The shards in which this node has yet to get its vote back, and the nodes that each waits for.
     pub fn awaited(&self) -> BTreeMap<ShardId, BTreeSet<NodeId>> {
-        let host = &self.host;
+        let (host, holders) = (&self.host, self.silent_holders());
+        if !holders.is_empty() {
+            let shards = self.replicas.keys().filter(|_| host.now_ms > VOUCH_MS);
+            return shards.map(|shard| (*shard, holders.clone())).collect();
+        }
         let shared = (self.replicas.iter()).map(|(shard, it)| (*shard, it.awaited(host)));
         let lone = self.lone_shards().filter(|_| !host.vouched);
         let all = shared.chain(lone.map(|shard| (shard, self.unheard_nodes())));
@@ -154,6 +159,14 @@ impl Consensus {
     ) -> bool {
         if !self.starts().is_subset(starts) {
             return false;
+        }
+        let holders = self.silent_holders();
+        let could_go_on = |(shard, nodes): (&ShardId, &BTreeSet<NodeId>)| {
+            let is_enough = |it: &Replica| it.are_enough(|node| self.host.is_present(node));
+            holders.is_subset(nodes) && self.replicas.get(shard).is_some_and(is_enough)
+        };
+        if absent.iter().any(could_go_on) {
+            self.drop_ticket();
         }
         for (shard, nodes) in absent {
             if self.lone_shards().any(|it| it == *shard) && self.unheard_nodes().is_subset(nodes) {

@@ -51,7 +51,7 @@ pub(super) struct Upkeep {
     /// Until when its last stall makes it [slow](Fitness::Slow).
     slow_until_ms: u64,
     /// Whether it is about to stop.
-    leaving: bool,
+    pub(super) leaving: bool,
 }
 
 impl Consensus {
@@ -156,7 +156,7 @@ impl Consensus {
 
     /// Lets the replicas take part, once every peer that may know better has spoken or is away.
     pub(super) fn vouch_if_due(&mut self) {
-        if self.host.vouched || self.awaits_witnesses() {
+        if self.host.vouched || self.awaits_holders() || self.awaits_witnesses() {
             return;
         }
         let host = &mut self.host;
@@ -297,7 +297,7 @@ impl Consensus {
     /// alone, on a heartbeat, if there is only news of peers. Such news does not count as
     /// progress, or idle nodes would keep each other writing.
     pub(super) fn start_job(&mut self) {
-        if !self.host.writer.can_start() {
+        if !self.host.writer.can_start() || self.has_left_ticket() {
             return;
         }
         let anchor = self.anchor();

@@ -55,6 +55,11 @@ pub(super) struct Testimony {
 }
 
 impl Testimony {
+    /// The nonce of the sender's run.
+    pub(super) fn nonce(&self) -> u64 {
+        self.mine.nonce
+    }
+
     /// Whether the sender remembers the receiver taking part in its cluster.
     pub(super) fn remembers(&self) -> bool {
         self.yours.is_some()

@@ -330,6 +330,13 @@ impl Node {
         handed_over.await.ok();
     }
 
+    /// Leaves a ticket for the next start, if a peer is away. The node takes no write afterwards.
+    pub(crate) async fn leave_ticket(&self) {
+        while self.with_consensus(Consensus::leave_ticket).await == Some(false) {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    }
+
     fn tell(&self, input: Input) {
         // This fails only while the node stops, and then whoever waits is dropped with the input.
         self.inputs.send(input).ok();

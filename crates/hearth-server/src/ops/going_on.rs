@@ -230,8 +230,8 @@ impl GoOnArgs {
         ensure!(
             self.accept_loss,
             "a reboot has stopped {waiting}. The safe remedy is to start these nodes: {absent}, each \
-             on its own data folder.\nIf no running node's machine or disk was put back from an image, going on \
-             without them loses nothing. If one was, every edit that it has since saved with them \
+             on its own data folder.\nIf they are stopped, and no running node's machine or disk was put back from an image, going on \
+             without them loses nothing. If one was put back, every edit that it has since saved with them \
              alone is lost, their numbers are given again, and the host halts when that comes out. \
              A device that only they know to be revoked works again until one of them is back.\n\
              To go on, add --accept-loss. If in doubt, use `hearth cluster recover`, after which \

@@ -16,6 +16,7 @@ mod reboots;
 mod recovery;
 mod replication;
 mod storms;
+mod tickets;
 
 use hearth_replica::consensus::{Refusal, ReplicaStatus};
 use hearth_replica::{NodeId, ShardId};

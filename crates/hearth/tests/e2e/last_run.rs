@@ -175,3 +175,33 @@ fn no_second_one_is_left_in_the_folders_of_another_user() {
     dev.until_ready("node-3");
     assert_eq!(fs::read_dir(&home).unwrap().count(), 0);
 }
+
+#[test]
+fn a_node_that_was_shut_down_cleanly_beside_a_dead_one_comes_back_by_itself_and_its_image_does_not()
+{
+    let mut dev = Dev::start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    dev.kill("node-3");
+    member.post(group, "one");
+    for (node, text) in [("node-1", "two"), ("node-2", "three")] {
+        dev.stop(node);
+        dev.back_up(node);
+        dev.empty_memory(node);
+        dev.restart(node);
+        member.post(group, text);
+    }
+    assert_eq!(member.texts(group), ["one", "two", "three"]);
+
+    ["node-1", "node-2"].iter().for_each(|node| dev.kill(node));
+    let (image, folder) = (dev.dir().join("node-2.backup"), dev.dir().join("node-2"));
+    fs::remove_dir_all(folder.join("data/state")).unwrap();
+    put_back_in_place(&image, &folder);
+    dev.empty_memory("node-2");
+    ["node-2", "node-3"].iter().for_each(|it| dev.restart(it));
+    until_it_waits_for(&dev, "node-2", 1);
+    dev.restart("node-1");
+    member.post(group, "four");
+    assert_eq!(member.texts(group), ["one", "two", "three", "four"]);
+}

@@ -147,6 +147,9 @@ impl Consensus {
     /// What this node holds. Gives `None` just after a start, while peers may yet show that its
     /// disk is old.
     pub fn inventory(&mut self) -> Option<Inventory> {
+        if self.host.now_ms > VOUCH_MS {
+            self.forgo_grant();
+        }
         let kept = self
             .leftovers
             .iter()
@@ -189,6 +192,7 @@ impl Consensus {
             return false;
         }
         self.entered_epoch = epoch;
+        self.drop_ticket();
         for (shard, source) in &recovery.sources {
             if source.node == node {
                 self.hold(*shard);

@@ -164,7 +164,7 @@ impl Replica {
         voters.chain(learners).map(ReplicaId::node)
     }
 
-    fn voting_nodes(&self) -> BTreeSet<NodeId> {
+    pub(in crate::consensus) fn voting_nodes(&self) -> BTreeSet<NodeId> {
         let voters = self.possible_members().flat_map(Members::all_voters);
         voters.map(ReplicaId::node).collect()
     }
@@ -175,7 +175,7 @@ impl Replica {
     }
 
     /// Whether the nodes that pass `counts` are a majority in every one of those.
-    fn are_enough(&self, counts: impl Fn(NodeId) -> bool) -> bool {
+    pub(in crate::consensus) fn are_enough(&self, counts: impl Fn(NodeId) -> bool) -> bool {
         let all = self.voting_nodes();
         all.iter().filter(|it| counts(**it)).count() * 2 > all.len()
             && (self.possible_members()).all(|it| it.has_majority(|id| counts(id.node())))

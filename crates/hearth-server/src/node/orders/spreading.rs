@@ -84,7 +84,7 @@ pub(super) fn start(node: &Arc<Node>) {
 }
 
 async fn obey(node: Arc<Node>, request: Obey) -> Obeying {
-    match request {
+    let mut obeying = match request {
         Obey::Orders(given) => Obeying {
             is_stored: node.orders.clone().take(given).await,
             voters: node.voters(),
@@ -94,7 +94,10 @@ async fn obey(node: Arc<Node>, request: Obey) -> Obeying {
             is_stored: node.keep_revoked(devices).await,
             ..Obeying::default()
         },
-    }
+    };
+    // This is asked last, so that any disk with a later ticket has what was just stored.
+    obeying.is_stored &= node.with_consensus(|it| it.has_ticket()).await == Some(false);
+    obeying
 }
 
 /// Tells every node of `order`, which the catalog has as `given`.

@@ -443,7 +443,7 @@ fn wait_of(member: &Member, overview: &Overview) -> String {
         false => format!(" Node {node} runs, but has not been heard there."),
     }));
     format!(
-        "Node {node} has rebooted or lost data, and holds up writes until these nodes are back: \
+        "Node {node} has restarted or lost data, and holds up writes until these nodes are back: \
          {absent}.{reasons} If they cannot be started on their own data folders, see `hearth cluster go-on`."
     )
 }
