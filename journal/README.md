@@ -93,6 +93,7 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Keys and privacy
 
 - [door](door.md): One door for bodies and private facts
+- [private-channels](private-channels.md): A log for each private channel, which the host keeps level with its group
 - [home-door](home-door.md): Who may read a shared view
 - [host-keys](host-keys.md): Replacing the host's key
 - [proof-keys](proof-keys.md): A key for proofs that no disk holds

@@ -177,10 +177,12 @@ fn messages(frames: u64, frame_entries: u64) -> Vec<Vec<u8>> {
         id.0[..8].copy_from_slice(&created_us.to_be_bytes());
         let effect = match seq.checked_sub(2) {
             None => Effect::Found {
+                within: None,
                 host: host.public(),
                 profile: Profile::default(),
             },
             Some(channel) if channel < CHANNELS.into() => Effect::Channel {
+                role: None,
                 channel: channel as ChannelNo,
                 name: format!("channel-{channel}"),
             },

@@ -44,6 +44,7 @@ pub use format::run::{Device, Draft, OpenRun, Run};
 pub use format::seen::{ChannelLimits, Entrance, SeenTimeout};
 pub use format::signed::{Signable, Signed};
 pub use format::warrant::{Signer, SigningKey, Warrant};
+pub use format::within::Within;
 pub use log::attestation::{Attestation, Attested, Earlier, Origin, Precedent};
 pub use log::checkpoint::Checkpoint;
 pub use log::closings::{Closes, Closings, NamedClosing};

@@ -51,6 +51,8 @@ pub const TIME_MAX: u64 = (1 << 53) - 1;
 
 /// Channels in a group, closed ones included.
 pub const CHANNELS: usize = 4000;
+/// Private channels in a group, closed ones included. A change to a member can make entries in each.
+pub const PRIVATE_CHANNELS: usize = 64;
 /// Roles in a group.
 pub const ROLES: usize = 250;
 /// Invites in force in a group.

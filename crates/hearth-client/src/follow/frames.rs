@@ -331,6 +331,14 @@ impl Follower {
 
 /// Whether `entry` founds `group`, with `host` as the key that signs for it.
 pub(crate) fn founds(entry: &Entry, group: GroupId, host: PublicKey) -> bool {
-    let named = matches!(entry.effect, Effect::Found { host: named, .. } if named == host);
-    named && entry.seq == 1 && entry.id.founded_group() == group
+    let Effect::Found {
+        host: named,
+        within,
+        ..
+    } = entry.effect
+    else {
+        return false;
+    };
+    let founded = within.map_or(entry.id.founded_group(), |it| it.log());
+    named == host && entry.seq == 1 && founded == group
 }

@@ -11,7 +11,7 @@ use std::convert::Infallible;
 
 use hearth_core::rules::{
     Author, Barred, Decided, Ledger, MemoKey, MemoryLedger, RULES_VERSION, Terms, Tombstone,
-    Upgrades, admit, reset, seal, sequel,
+    Upgrades, admit, private, reset, seal, sequel,
 };
 use hearth_core::{
     Action, Answer, Blob, Checkpoint, Did, EditId, Entry, OpenRun, Page, PageKey, Seq,
@@ -64,6 +64,10 @@ impl Rules {
         for (entry, edit) in edits {
             if (self.last.as_ref()).is_some_and(|last| entry.time_ms != last.time_ms) {
                 self.end_command()?;
+            }
+            if self.is_copied_from_group(entry) {
+                let Ok(()) = reset::enter(self, entry.clone());
+                continue;
             }
             if entry.is_reset() {
                 self.take_reset(entry)?;
@@ -120,6 +124,14 @@ impl Rules {
             Ok(true) => Err(Failure::at(self.head() + 1, why)),
             Ok(false) => Ok(()),
         }
+    }
+
+    /// Whether this is an entry by which a private channel follows its group. Only that group's log could bear it out.
+    fn is_copied_from_group(&mut self, entry: &Entry) -> bool {
+        let is_in_turn = self.resetting.is_empty()
+            && (self.last.as_ref()).is_none_or(|last| last.time_ms <= entry.time_ms)
+            && self.upgrades.rules_at(entry.seq) >= private::SINCE_RULES;
+        entry.is_hosts() && is_in_turn && private::may_enter(self, entry) == Ok(true)
     }
 
     fn note_blurring(&mut self, action: &Action) {

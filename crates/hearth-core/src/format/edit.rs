@@ -83,6 +83,8 @@ pub enum Action {
     RevokeInvite { invite: EditId },
     /// Opens a channel.
     CreateChannel { name: String },
+    /// Opens a channel for the owner and the holders of a role, whose posts have a [log of their own](crate::Within).
+    CreatePrivateChannel { name: String, role: EditId },
     /// Renames a channel.
     RenameChannel {
         channel: EditId,
@@ -379,6 +381,7 @@ impl Action {
             | Self::SetName { .. }
             | Self::CreateInvite { .. }
             | Self::CreateChannel { .. }
+            | Self::CreatePrivateChannel { .. }
             | Self::RenameChannel { .. }
             | Self::CloseChannel { .. }
             | Self::CreateRole { .. }
@@ -396,7 +399,7 @@ impl Action {
     /// The first version of the rules that knows this action.
     pub fn least_rules(&self) -> u16 {
         match self {
-            Self::Vouch { .. } => 7,
+            Self::Vouch { .. } | Self::CreatePrivateChannel { .. } => 7,
             Self::EndSeal { waive, .. } if waive.devices.is_some() => 7,
             Self::SetProfile { saw: Some(_), .. }
             | Self::SetDoor { saw: Some(_), .. }
@@ -452,6 +455,7 @@ impl Action {
             Self::Found { profile, .. } | Self::SetProfile { profile, .. } => &profile.name,
             Self::CreateRole { spec } | Self::ChangeRole { spec, .. } => &spec.name,
             Self::CreateChannel { name }
+            | Self::CreatePrivateChannel { name, .. }
             | Self::RenameChannel { name, .. }
             | Self::SetName { name }
             | Self::Pin { list: name, .. }
@@ -511,6 +515,7 @@ impl Action {
             | Self::CloseChannel { channel: a }
             | Self::LimitChannel { channel: a, .. }
             | Self::AssignRole { role: a, .. }
+            | Self::CreatePrivateChannel { role: a, .. }
             | Self::Unpin { post: a, .. }
             | Self::Hide { post: a, .. }
             | Self::ClearReaction { post: a, .. }
@@ -576,6 +581,7 @@ impl Action {
             | Self::CloseChannel { channel: a }
             | Self::LimitChannel { channel: a, .. }
             | Self::AssignRole { role: a, .. }
+            | Self::CreatePrivateChannel { role: a, .. }
             | Self::Unpin { post: a, .. }
             | Self::Hide { post: a, .. }
             | Self::ClearReaction { post: a, .. }
@@ -689,6 +695,7 @@ impl Edit {
                 name(&profile.name)
             }
             Action::CreateChannel { name: text }
+            | Action::CreatePrivateChannel { name: text, .. }
             | Action::RenameChannel { name: text, .. }
             | Action::Pin { list: text, .. }
             | Action::MovePin { list: text, .. }

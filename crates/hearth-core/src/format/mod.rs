@@ -16,3 +16,4 @@ pub mod seen;
 pub mod signed;
 pub mod trust;
 pub mod warrant;
+pub mod within;

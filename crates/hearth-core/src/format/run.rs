@@ -91,6 +91,11 @@ impl Run {
         }
         let group = match (run.group, &edits[..]) {
             (Some(group), [_, ..]) => group,
+            (None, [(id, _)]) if id.founded_group().is_channel() => {
+                return Err(Invalid::Shape(
+                    "this founding's id is kept for private channels; make another",
+                ));
+            }
             (None, [(id, _)]) => id.founded_group(),
             _ => {
                 return Err(Invalid::Shape(

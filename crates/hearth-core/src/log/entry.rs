@@ -9,6 +9,7 @@ use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 use crate::page::SealStep;
 use crate::{
     ChannelNo, Cid, Content, Did, EditId, MemberNo, Profile, PublicKey, RoleNo, RoleSpec, Seq,
+    Within,
 };
 
 /// One item of a group's log.
@@ -62,8 +63,14 @@ pub enum Standing {
 #[serde(rename_all = "camelCase")]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Effect {
-    /// The group begins, with the author as its owner and as member 0.
-    Found { host: PublicKey, profile: Profile },
+    /// The group begins, with the author as its owner and as member 0. With `within` it is a private channel's
+    /// log, and has that channel as number 0.
+    Found {
+        host: PublicKey,
+        profile: Profile,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        within: Option<Within>,
+    },
     /// The profile is replaced.
     Profile { profile: Profile },
     /// The group has a new owner. If `lifts`, their timeout ends.
@@ -110,8 +117,13 @@ pub enum Effect {
     },
     /// An invite ends.
     RevokeInvite { invite: EditId },
-    /// A channel is created, if the number is new, or renamed.
-    Channel { channel: ChannelNo, name: String },
+    /// A channel is created, if the number is new, or renamed. A new one with a `role` is private.
+    Channel {
+        channel: ChannelNo,
+        name: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        role: Option<RoleNo>,
+    },
     /// A channel is closed.
     CloseChannel { channel: ChannelNo },
     /// A channel's limits are replaced. `slow` is in seconds.

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Door, KeyDigest, PinList, Seal, pins, put, seal};
 use crate::{
-    ChannelNo, Did, EditId, Effect, Entry, MemberNo, Permission, Profile, PublicKey, RoleNo,
-    RoleSpec, Seq, Standing, text,
+    ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Permission, Profile, PublicKey,
+    RoleNo, RoleSpec, Seq, Standing, Within, text,
 };
 
 /// Everything about a group but its members and its posts.
@@ -40,6 +40,9 @@ pub struct Core {
     /// What the group waits for, since its host lost data.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub seal: Option<Box<Seal>>,
+    /// The private channel whose log this is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within: Option<Within>,
 }
 
 /// Someone all of whose posts are hidden.
@@ -79,8 +82,19 @@ pub struct Channel {
     pub read_only: Option<Seq>,
     /// How many seconds must pass between one member's posts.
     pub slow: u16,
+    /// If it is private, the role whose holders are in it. Its posts are then in a log of their own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private: Option<RoleNo>,
     #[serde(skip)]
     pub(crate) digest: KeyDigest,
+}
+
+impl Channel {
+    /// The log that has its posts, if it is a private channel of `group`.
+    pub fn private_log(&self, group: GroupId) -> Option<GroupId> {
+        let channel = self.id;
+        self.private.map(|_| Within { group, channel }.log())
+    }
 }
 
 /// A role.
@@ -174,6 +188,11 @@ impl Core {
         self.profile.public && !self.seal.as_ref().is_some_and(|it| it.misses_privacy())
     }
 
+    /// Whether anything in the group is only for some members: all of it, or a private channel.
+    pub fn has_secrets(&self) -> bool {
+        !self.is_public() || self.channels.iter().any(|it| it.private.is_some())
+    }
+
     /// Whether a seal withholds the body that entry `version` pins.
     pub fn withholds(&self, version: Seq) -> bool {
         self.seal.as_ref().is_some_and(|it| it.withholds(version))
@@ -236,7 +255,22 @@ impl Core {
             self.invites.retain(|held| !ends.contains(&held.id));
         }
         match &entry.effect {
-            Effect::Found { host, profile } => {
+            Effect::Found {
+                host,
+                profile,
+                within,
+            } => {
+                self.within = *within;
+                self.channels.extend(within.map(|it| Channel {
+                    id: it.channel,
+                    name: profile.name.clone(),
+                    version,
+                    closed: None,
+                    read_only: None,
+                    slow: 0,
+                    private: None,
+                    digest: KeyDigest::default(),
+                }));
                 (self.host, self.known, self.active) = (Some(*host), 1, 1);
                 (self.profile, self.profile_version) = (profile.clone(), Some(version));
             }
@@ -298,7 +332,14 @@ impl Core {
                 });
             }
             Effect::RevokeInvite { invite } => self.invites.retain(|held| held.id != *invite),
-            Effect::Channel { channel, name } => {
+            Effect::Channel {
+                channel,
+                name,
+                role,
+            } => {
+                if self.within.is_some() {
+                    self.profile.name.clone_from(name);
+                }
                 put(&mut self.channels, usize::from(*channel), |old| Channel {
                     id: old.map_or(entry.id, |old| old.id),
                     name: name.clone(),
@@ -306,6 +347,7 @@ impl Core {
                     closed: old.and_then(|old| old.closed),
                     read_only: old.and_then(|old| old.read_only),
                     slow: old.map_or(0, |old| old.slow),
+                    private: old.map_or(*role, |old| old.private),
                     digest: KeyDigest::default(),
                 })
             }

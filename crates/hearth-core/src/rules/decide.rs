@@ -111,6 +111,7 @@ impl<L: Ledger> Case<'_, L> {
                 return Ok(Effect::Found {
                     host: *host,
                     profile: profile.clone(),
+                    within: None,
                 });
             }
             (_, 0) => return Err(Halt::Waiting(None)),
@@ -157,6 +158,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::RenameChannel { .. }
             | Action::CloseChannel { .. }
             | Action::LimitChannel { .. }
@@ -252,6 +254,10 @@ impl<L: Ledger> Case<'_, L> {
             } => self.create_invite(actor, key, uses, self.end(expires, lasts)),
             Action::RevokeInvite { invite } => self.revoke_invite(actor, *invite),
             Action::CreateChannel { name } => self.name_channel(actor, None, name),
+            Action::CreatePrivateChannel { name, role } => {
+                let effect = self.name_channel(actor, None, name)?;
+                self.for_holders(effect, role)
+            }
             Action::RenameChannel {
                 channel,
                 replaces,

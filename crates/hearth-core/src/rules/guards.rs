@@ -57,6 +57,7 @@ impl Exclusion {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::RenameChannel { .. }
             | Action::CloseChannel { .. }
             | Action::LimitChannel { .. }

@@ -61,7 +61,23 @@ impl<L: Ledger> Case<'_, L> {
         Ok(Effect::Channel {
             channel,
             name: name.into(),
+            role: None,
         })
+    }
+
+    /// Makes the channel that `effect` creates a private one.
+    pub(super) fn for_holders(&mut self, mut effect: Effect, id: &EditId) -> Ruling<Effect, L> {
+        let core = self.core()?;
+        let (number, _) = core.role(id).ok_or(Reason::WrongTarget)?;
+        let private = core.channels.iter().filter(|it| it.private.is_some());
+        ensure(
+            private.count() < limits::PRIVATE_CHANNELS,
+            Reason::LimitReached,
+        )?;
+        if let Effect::Channel { role, .. } = &mut effect {
+            *role = Some(number);
+        }
+        Ok(effect)
     }
 
     pub(super) fn close_channel(&mut self, actor: MemberNo, id: &EditId) -> Ruling<Effect, L> {

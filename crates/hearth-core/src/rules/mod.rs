@@ -17,6 +17,7 @@ mod memo;
 mod memory;
 mod pins;
 mod posts;
+pub mod private;
 mod reactions;
 mod resends;
 pub mod reset;

@@ -27,6 +27,7 @@ impl<L: Ledger> Case<'_, L> {
         [_, parent]: Names,
     ) -> Ruling<Effect, L> {
         let (channel, found) = self.core()?.channel(channel).ok_or(Reason::WrongTarget)?;
+        ensure(found.private.is_none(), Reason::WrongTarget)?;
         unless(found.closed, Reason::ChannelClosed)?;
         let (read_only, slow) = (found.read_only, found.slow);
         let limited =

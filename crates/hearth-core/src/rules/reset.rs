@@ -7,7 +7,7 @@
 //! The first restates the door. Each of the others moves the end of a timeout or invite that was
 //! set while the time was ahead, so that it keeps the length that it had left.
 
-use super::Ledger;
+use super::{Author, Ledger};
 use crate::{Did, EditId, Effect, Entry, PageKey, Seq};
 
 /// The first version of the rules that has resets.
@@ -66,6 +66,21 @@ pub fn enter<L: Ledger>(ledger: &mut L, entry: Entry) -> Result<(), L::Error> {
     super::seal::note(ledger, &entry)?;
     for key in entry.touches() {
         ledger.apply(key, &entry)?;
+    }
+    // The host itself gives the numbers in a private channel's log.
+    let numbered = match entry.effect {
+        Effect::Found { .. } => Some((entry.author, 0)),
+        Effect::Standing {
+            member,
+            did,
+            from: None,
+            ..
+        } => Some((did, member)),
+        _ => None,
+    };
+    if let Some((did, number)) = numbered {
+        let (member, known) = (Some(number), ledger.author(&did)?);
+        ledger.put_author(did, Author { member, ..known });
     }
     ledger.append(entry);
     Ok(())

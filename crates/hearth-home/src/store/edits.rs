@@ -310,6 +310,7 @@ impl Stored {
             Action::Found { .. }
                 | Action::SetProfile { .. }
                 | Action::CreateChannel { .. }
+                | Action::CreatePrivateChannel { .. }
                 | Action::RenameChannel { .. }
                 | Action::CloseChannel { .. }
                 | Action::LimitChannel { .. }

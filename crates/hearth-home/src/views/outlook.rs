@@ -90,7 +90,9 @@ fn vacate_name(core: &mut Core, action: &Action) {
         Action::RenameChannel { channel, name, .. }
             if is_free_for_channel(core, name, *channel) => {}
         Action::ChangeRole { role, spec, .. } if is_free_for_role(core, &spec.name, *role) => {}
-        Action::CreateChannel { name } | Action::RenameChannel { name, .. } => {
+        Action::CreateChannel { name }
+        | Action::CreatePrivateChannel { name, .. }
+        | Action::RenameChannel { name, .. } => {
             if let Some((number, _)) = core.channel_named(name) {
                 core.channels[usize::from(number)].name.clear();
             }
@@ -142,7 +144,11 @@ fn vacate_name(core: &mut Core, action: &Action) {
 /// The effect that an edit will have if it is saved. The view may show it before its verdict comes.
 fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
     Some(match action.clone() {
-        Action::Found { host, profile } if core.host.is_none() => Effect::Found { host, profile },
+        Action::Found { host, profile } if core.host.is_none() => Effect::Found {
+            host,
+            profile,
+            within: None,
+        },
         Action::SetProfile {
             replaces,
             profile,
@@ -154,7 +160,24 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
             if core.channel(&id).is_none() && is_free_for_channel(core, &name, id) =>
         {
             let channel = core.channels.len().try_into().ok()?;
-            Effect::Channel { channel, name }
+            Effect::Channel {
+                channel,
+                name,
+                role: None,
+            }
+        }
+        Action::CreatePrivateChannel { name, role }
+            if core.channel(&id).is_none() && is_free_for_channel(core, &name, id) =>
+        {
+            let (channel, role) = (
+                core.channels.len().try_into().ok()?,
+                Some(core.role(&role)?.0),
+            );
+            Effect::Channel {
+                channel,
+                name,
+                role,
+            }
         }
         Action::RenameChannel {
             channel,
@@ -164,7 +187,11 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
             let (channel, _) = core
                 .channel(&channel)
                 .filter(|(_, it)| it.version.id == replaces)?;
-            Effect::Channel { channel, name }
+            Effect::Channel {
+                channel,
+                name,
+                role: None,
+            }
         }
         Action::CloseChannel { channel } => Effect::CloseChannel {
             channel: core.channel(&channel)?.0,
@@ -227,6 +254,7 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::CreateRole { .. }
         | Action::ChangeRole { .. }

@@ -131,6 +131,7 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::LimitChannel { .. }
         | Action::CreateRole { .. }

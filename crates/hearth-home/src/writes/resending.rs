@@ -232,6 +232,7 @@ impl Writes {
             | action @ Action::SetName { .. }
             | action @ Action::RevokeInvite { .. }
             | action @ Action::CreateChannel { .. }
+            | action @ Action::CreatePrivateChannel { .. }
             | action @ Action::CloseChannel { .. }
             | action @ Action::CreateRole { .. }
             | action @ Action::AssignRole { .. }
@@ -433,6 +434,7 @@ pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
         | Action::LimitChannel { channel: a, .. }
         | Action::ChangeRole { role: a, .. }
         | Action::AssignRole { role: a, .. }
+        | Action::CreatePrivateChannel { role: a, .. }
         | Action::Unpin { post: a, .. }
         | Action::Hide { post: a, .. }
         | Action::ClearReaction { post: a, .. }

@@ -57,6 +57,7 @@ impl Setting {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }
             | Action::Post { .. }

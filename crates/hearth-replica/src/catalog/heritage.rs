@@ -25,7 +25,7 @@ impl Heritage {
 
     /// Adds those of a shard's groups that it lacks.
     pub fn list_groups(&mut self, shard: ShardId, groups: Vec<GroupId>) {
-        for group in groups {
+        for group in groups.into_iter().filter(|it| !it.is_channel()) {
             self.groups.entry(group).or_insert(shard);
         }
     }

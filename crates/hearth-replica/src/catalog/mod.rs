@@ -218,9 +218,12 @@ impl Catalog {
         &self.orders
     }
 
-    /// The shard that holds `group`.
+    /// The shard that holds `group`. A private channel's log is not listed, and is on its group's shard.
     pub fn shard_of(&self, group: &GroupId) -> Option<ShardId> {
-        self.groups.get(group).copied()
+        match group.is_channel() {
+            true => self.groups.range(group.family()).next().map(|it| *it.1),
+            false => self.groups.get(group).copied(),
+        }
     }
 
     fn could_place(&self, shard: ShardId, new: &Placement) -> bool {

@@ -78,7 +78,7 @@ impl Orders {
 
     /// Whether a post's body may not be served.
     pub fn withhold(&self, group: &GroupId, post: &EditId) -> bool {
-        self.suspended.contains(group) || self.purged.contains_key(post)
+        group.is_covered_by(&self.suspended) || self.purged.contains_key(post)
     }
 
     pub(super) fn apply(&mut self, order: Order) {

@@ -113,7 +113,9 @@ impl Catalog {
 
     /// Whether `group` is not listed, and could be in `shard`.
     pub(super) fn lacks_group(&self, shard: ShardId, group: &GroupId) -> bool {
-        usize::from(shard.0) < self.group_counts.len() && !self.groups.contains_key(group)
+        usize::from(shard.0) < self.group_counts.len()
+            && !self.groups.contains_key(group)
+            && !group.is_channel()
     }
 
     #[expect(clippy::indexing_slicing, reason = "the shard was checked first")]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::rules::RULES_VERSION;
-use hearth_core::{Answer, Run, Seq};
+use hearth_core::{Answer, GroupId, Run, Seq};
 use hearth_store::state::{Ahead, Shard, Spending};
 
 use super::{Applied, Command, Entries, Error};
@@ -77,10 +77,7 @@ pub(super) fn apply(
                 ahead.deliver(turn);
                 turn += 1;
             }
-            let place = *places.entry(run.group).or_insert_with(|| {
-                applied.groups.push((run.group, Entries::default()));
-                applied.groups.len() - 1
-            });
+            let place = place_of(run.group, &mut places, &mut applied);
             let entries = &mut applied.groups[place].1;
             let answers =
                 shard.admit_or_hold((bytes, &run), (&mut admission, &mut spending), entries)?;
@@ -89,12 +86,24 @@ pub(super) fn apply(
                 Answer::Saved(seq) if seq < first => Some((run.group, seq)),
                 _ => None,
             }));
+            for (log, more) in entries.take_beside() {
+                let place = place_of(log, &mut places, &mut applied);
+                applied.groups[place].1.extend(more.iter());
+            }
             applied.answers.push(answers);
         }
     }
     applied.groups.retain(|(_, entries)| !entries.is_empty());
     applied.strangers = command.admission.strangers - admission.strangers + spending.by_groups();
     Ok(applied)
+}
+
+/// Where a group's new entries are among those of a command.
+fn place_of(group: GroupId, places: &mut HashMap<GroupId, usize>, applied: &mut Applied) -> usize {
+    *places.entry(group).or_insert_with(|| {
+        applied.groups.push((group, Entries::default()));
+        applied.groups.len() - 1
+    })
 }
 
 /// Adds all that anyone could be told of a command to the shard's sum of results.

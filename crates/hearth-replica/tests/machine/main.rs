@@ -6,6 +6,7 @@ mod mending;
 mod mirrors;
 mod model;
 mod node;
+mod private;
 mod recovery;
 mod serving;
 mod snapshots;

@@ -11,7 +11,7 @@ use crate::node::{Node, SHARD, TIGHT, agreed};
 use crate::serving::stranger;
 use crate::snapshots::copy;
 
-fn try_apply(node: &Node, command: bytes::Bytes) -> Outcome {
+pub(crate) fn try_apply(node: &Node, command: bytes::Bytes) -> Outcome {
     let index = 2 * node.applied as u64 + 1;
     let task = Task::Apply { index, command };
     node.machine.run(SHARD, task).unwrap();

@@ -74,14 +74,16 @@ impl Bodies {
         shards.retain(|shard| *shard != ShardId::CATALOG);
         let counted = stream::iter(shards).map(count).buffer_unordered(AT_ONCE);
         let groups = counted.concat().await;
-        let uncounted = catalog.groups().len().saturating_sub(groups.len());
+        let counted = groups.iter().filter(|it| !it.group.is_channel()).count();
+        let uncounted = catalog.groups().len().saturating_sub(counted);
         Blanks { groups, uncounted }
     }
 
     pub(super) async fn count(self: Arc<Self>, Count(shard): Count) -> Option<Vec<Tally>> {
         self.node.confirm(shard).await.ok()?;
-        let (catalog, mut groups) = (self.node.catalog(), Vec::new());
-        for (&group, _) in catalog.groups().iter().filter(|(_, its)| **its == shard) {
+        let logs = self.read(Line::Relays, move |this| this.logs_in(shard));
+        let mut groups = Vec::new();
+        for group in logs.await.ok()? {
             groups.push(self.tally(shard, group).await?);
         }
         Some(groups)

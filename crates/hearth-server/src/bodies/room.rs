@@ -147,11 +147,16 @@ impl Bodies {
 
     /// The pinned posts of a shard's groups, as far as this replica can tell.
     fn pinned(&self, shard: ShardId) -> Vec<EditId> {
-        let (catalog, mut posts) = (self.node.catalog(), Vec::new());
-        for (group, _) in catalog.groups().iter().filter(|(_, its)| **its == shard) {
-            posts.extend(self.pinned_in(shard, *group).unwrap_or_default());
-        }
-        posts
+        let pinned = |group| self.pinned_in(shard, group).unwrap_or_default();
+        self.logs_in(shard).into_iter().flat_map(pinned).collect()
+    }
+
+    /// A shard's groups and their private channels, which the catalog does not list. This may read the disk.
+    pub(super) fn logs_in(&self, shard: ShardId) -> Vec<GroupId> {
+        let mut logs = self.node.machine().groups(shard).unwrap_or_default();
+        logs.retain(GroupId::is_channel);
+        logs.extend(self.node.catalog().groups_in(shard));
+        logs
     }
 
     /// A group's pinned posts. This may read the disk.

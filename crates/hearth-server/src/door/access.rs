@@ -2,6 +2,8 @@
 //! have not revoked. A seal that lists the loss of a ban, a leaving, a revocation or a change to
 //! private stands in for it, and a [`Loss`] keeps out whoever may have been shut out unknown.
 //!
+//! A private channel's log is a private group to this check, and its reader must pass it in the channel's group too.
+//!
 //! `whole_since` is the epoch since whose start the group's shard has lost nothing.
 
 use std::fmt::Display;
@@ -113,6 +115,14 @@ fn judge(
 
 /// Judges a current member's device at a node. A relay judges nobody while a seal has doubts.
 fn check_device(loss: &Loss, did: Did, key: PublicKey) -> Result<(), Problem> {
+    if let Some((group, whole_since)) = loss.enclosing()? {
+        if !group.is_member(&did, key).map_err(unreadable)?.1 {
+            return Err(ProblemCode::Forbidden.because(
+                "this channel is private, and the pass is not a current member's of its group",
+            ));
+        }
+        check_device(&Loss::of(&group, whole_since)?, did, key)?;
+    }
     let seal = loss.core().and_then(|core| core.seal.as_deref());
     check_member(seal, loss.vouched(did)?.as_deref(), did, key)?;
     match loss.doubts(did, key)? {
@@ -171,6 +181,11 @@ pub(super) fn qualify_members(
     let loss = Loss::of(group, whole_since)?;
     if matches!(asker, Asker::Operator) {
         (found.sealed, found.lost) = (loss.is_sealed(), loss.wary_since());
+        // A channel's roster cannot know whom its group has vouched for, so it must let nobody in.
+        if let Some((group, whole_since)) = loss.enclosing()? {
+            let loss = Loss::of(&group, whole_since)?;
+            found.sealed |= loss.is_sealed() || loss.wary_since().is_some();
+        }
         for row in &mut found.members {
             row.vouched = loss.vouched(row.did)?;
         }
@@ -190,7 +205,7 @@ pub(crate) fn is_wary(group: &GroupReader, whole_since: u32) -> Result<bool, Pro
     Ok(Loss::of(group, whole_since)?.wary_since().is_some())
 }
 
-/// The devices of a current member's that are vouched for, if the group is private and the others may not read it.
+/// The devices of a current member's that are vouched for, if the others may not read the group or its private channels.
 pub(crate) fn vouched(
     group: &GroupReader,
     whole_since: u32,
@@ -206,7 +221,7 @@ pub(crate) fn vouched(
     }
     let loss = Loss::of(group, whole_since)?;
     let vouched = loss.vouched(pass.author)?;
-    Ok(vouched.filter(|_| !loss.core().is_some_and(Core::is_public)))
+    Ok(vouched.filter(|_| loss.core().is_none_or(Core::has_secrets)))
 }
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a

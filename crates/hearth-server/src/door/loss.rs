@@ -38,13 +38,23 @@ impl<'a> Loss<'a> {
             is_wary = trusted.unwrap_or(lineage.epoch_at(Seq::MAX)) < epoch;
         }
         let (_, mut pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
+        let core = pages.remove(0);
+        // Devices are vouched for in a private channel's group, and not in its log.
+        is_wary &= core.core().is_none_or(|it| it.within.is_none());
         Ok(Self {
             group,
             epoch,
             lineage,
-            core: pages.remove(0),
+            core,
             is_wary,
         })
+    }
+
+    /// The group of the private channel whose log this is, and the epoch to judge that by.
+    pub(super) fn enclosing(&self) -> Result<Option<(GroupReader, u32)>, Problem> {
+        let within = self.core().and_then(|it| it.within);
+        let group = within.map(|it| self.group.sibling(it.group)).transpose();
+        Ok(group.map_err(unreadable)?.map(|it| (it, self.epoch)))
     }
 
     pub(super) fn core(&self) -> Option<&Core> {

@@ -44,6 +44,7 @@ mod offers;
 mod overload;
 mod own_posts;
 mod polls;
+mod private_channels;
 mod proofs;
 mod reader;
 mod reboots;

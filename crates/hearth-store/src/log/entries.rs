@@ -1,7 +1,7 @@
 //! Consecutive entries, both decoded and encoded.
 
-use hearth_core::Entry;
 use hearth_core::log::frame::Outgoing;
+use hearth_core::{Entry, GroupId};
 
 /// Consecutive entries of one group, each with its encoding.
 #[derive(Clone, Debug, Default)]
@@ -10,6 +10,8 @@ pub struct Entries {
     bytes: Vec<u8>,
     /// Where each entry's encoding ends in `bytes`.
     ends: Vec<usize>,
+    /// What admitting them has added to the logs of the group's private channels.
+    beside: Vec<(GroupId, Entries)>,
 }
 
 /// Adds entries that follow, each with its encoding.
@@ -42,6 +44,22 @@ impl Entries {
         self.entries.reserve(count);
         self.bytes.reserve(count * 176);
         self.ends.reserve(count);
+    }
+
+    /// Where the entries of another log go, which are made along with these.
+    #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
+    pub(crate) fn beside(&mut self, log: GroupId) -> &mut Self {
+        let place = self.beside.iter().position(|it| it.0 == log);
+        let place = place.unwrap_or_else(|| {
+            self.beside.push((log, Self::default()));
+            self.beside.len() - 1
+        });
+        &mut self.beside[place].1
+    }
+
+    /// Takes the entries of other logs that were made along with these.
+    pub fn take_beside(&mut self) -> Vec<(GroupId, Self)> {
+        std::mem::take(&mut self.beside)
     }
 
     /// The entries.

@@ -144,6 +144,7 @@ fn named_post(action: &Action) -> Option<EditId> {
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::CloseChannel { .. }
         | Action::LimitChannel { .. }

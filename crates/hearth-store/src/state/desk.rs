@@ -8,7 +8,9 @@ use hearth_core::page::{Mark, Member, Reactor, SealStep, Wrapper};
 use hearth_core::rules::{
     Author, Barred, Decided, Ledger, MemoKey, Tombstone, reset, seal, sequel,
 };
-use hearth_core::{Blob, Did, EditId, Entry, OpenRun, Page, PageKey, PublicKey, Seq, Signature};
+use hearth_core::{
+    Blob, Did, EditId, Effect, Entry, OpenRun, Page, PageKey, PublicKey, Seq, Signature,
+};
 
 use super::cache::Cache;
 use super::group::{Group, Held, Slot};
@@ -59,8 +61,12 @@ impl Desk<'_> {
         Ok(())
     }
 
-    /// Takes the group back to `now_ms`, which is before its last entry.
-    pub(super) fn reset_time(&mut self, now_ms: u64) -> Result<(), Error> {
+    /// Takes the group back to `now_ms`, if that is before its last entry.
+    #[inline]
+    pub(super) fn keep_time(&mut self, now_ms: u64) -> Result<(), Error> {
+        if now_ms >= self.group.time_ms {
+            return Ok(());
+        }
         let entries = reset::plan(self, self.group.time_ms, now_ms)?;
         self.enter_as_host(entries)
     }
@@ -82,8 +88,20 @@ impl Desk<'_> {
         Ok(())
     }
 
+    /// Adds an entry by which a private channel follows its group. There may be thousands in a row.
+    pub(super) fn enter_for_group(&mut self, entry: Entry) -> Result<(), Error> {
+        self.enter_as_host(vec![entry])?;
+        if self.group.open.is_full() {
+            self.group.close_block();
+        }
+        Ok(())
+    }
+
     fn enter_as_host(&mut self, entries: Vec<Entry>) -> Result<(), Error> {
-        let host = self.page(PageKey::Core)?.core().and_then(|core| core.host);
+        let host = match entries[0].effect {
+            Effect::Found { host, .. } => Some(host),
+            _ => self.page(PageKey::Core)?.core().and_then(|core| core.host),
+        };
         let host = host.expect("a group with an entry has a host");
         // A sequel in a member's name must not give them a device that a seal would wait for.
         let author = entries[0].author;

@@ -24,6 +24,7 @@ mod lost_pages;
 mod mend;
 mod merges;
 mod posts;
+mod private;
 mod proven;
 mod reader;
 mod recovery;

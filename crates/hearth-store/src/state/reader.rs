@@ -81,6 +81,14 @@ impl Shard {
 }
 
 impl GroupReader {
+    /// A reader of another group of the same shard, which sees as much as this one.
+    pub fn sibling(&self, id: GroupId) -> Result<Self, Error> {
+        match self.sees_hidden {
+            true => self.shard.unagreed_group(id),
+            false => self.shard.group(id),
+        }
+    }
+
     /// Fails unless all that is stored is agreed. Call it after taking the rows that will be read.
     pub(super) fn check_agreed(&self) -> Result<(), Error> {
         match self.sees_hidden || self.shard.is_readable() {

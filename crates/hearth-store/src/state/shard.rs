@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
-use hearth_core::rules::{self, MemoKey, Terms, seal};
+use hearth_core::rules::private::Survey;
+use hearth_core::rules::{self, Ledger, MemoKey, Terms, seal};
 use hearth_core::{Answer, GroupId, OpenRun};
 use parking_lot::Mutex;
 
@@ -13,6 +14,7 @@ use super::desk::{self, Desk};
 use super::digest;
 use super::flush::Flush;
 use super::group::Group;
+use super::private::Sitting;
 use super::rows::{GroupRow, Head, Progress};
 use super::sheaf::Sheaf;
 use super::space::Space;
@@ -107,8 +109,7 @@ impl Shard {
     ) -> Result<Vec<Answer>, Error> {
         self.change(|live| {
             let terms = live.terms_for(&self.space, run, admission);
-            let answers = live.admit(&self.space, run, terms, admission, entries);
-            answers.inspect_err(|_| _ = self.space.culprit.set(run.group))
+            live.admit(&self.space, run, terms, admission, entries)
         })
     }
 
@@ -211,14 +212,63 @@ impl Live {
         admission: &mut Admission,
         entries: &mut Entries,
     ) -> Result<Vec<Answer>, Error> {
-        let (progress, now_ms) = (&mut self.progress, terms.now_ms);
-        let group = match self.groups.entry(run.group) {
+        let sitting = &mut Sitting {
+            space,
+            terms,
+            admission,
+        };
+        if (run.precedent.as_ref()).is_some_and(|it| it.proves_saving() && run.group.is_channel()) {
+            self.ready_for_return(sitting, run, entries)?;
+        }
+        let (before, Terms { rules, now_ms }) = (entries.entries().len(), terms);
+        entries.reserve(run.edits.len());
+        let (answers, is_founded) = self.at_desk(sitting, run.group, entries, |desk| {
+            let (founds, epoch) = (desk.head() == 0, desk.admission.epoch);
+            desk.keep_time(now_ms)?;
+            let step = seal::before_run(desk, run, epoch, rules)?;
+            desk.take_step(step, now_ms)?;
+            desk.take_sequels(rules, now_ms)?;
+            let first = desk.entries.entries().len();
+            let answers = rules::admit(desk, run, terms)?;
+            if desk.entries.entries().len() > first {
+                desk.keep_evidence(run, first, rules)?;
+            }
+            desk.take_sequels(rules, now_ms)?;
+            let step = seal::after_run(desk, run, epoch, rules, founds)?;
+            desk.take_step(step, now_ms)?;
+            Ok((answers, desk.head() > 0))
+        })?;
+        if is_founded {
+            let edits = run.run.edits.iter();
+            self.changed_bytes += edits
+                .map(|edit| edit.len() + Sheaf::ROW_BYTES)
+                .sum::<usize>();
+        }
+        if Survey::may_be_due(&entries.entries()[before..]) {
+            self.bring_channels_level(sitting, run.group, (entries, before))?;
+        }
+        Ok(answers)
+    }
+
+    /// Lets `work` read and change one group, and adds its new entries to `entries`.
+    #[inline]
+    pub(super) fn at_desk<T>(
+        &mut self,
+        sitting: &mut Sitting,
+        id: GroupId,
+        entries: &mut Entries,
+        work: impl FnOnce(&mut Desk) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (space, rules, progress) = (sitting.space, sitting.terms.rules, &mut self.progress);
+        let blame = |_: &Error| _ = space.culprit.set(id);
+        let group = match self.groups.entry(id) {
             Entry::Occupied(group) => group.into_mut(),
             Entry::Vacant(room) => {
-                let row = space.group(&space.rows(), &run.group)?;
+                let row = space.group(&space.rows(), &id).inspect_err(blame)?;
                 let mut row = row.unwrap_or_else(|| GroupRow::new(progress.groups));
                 if row.time_ms == 0 && row.log.seq() > 0 {
-                    row.time_ms = space.stored(row.number).last_time_ms(row.log.seq())?;
+                    let time_ms = space.stored(row.number).last_time_ms(row.log.seq());
+                    row.time_ms = time_ms.inspect_err(blame)?;
                 }
                 room.insert(Box::new(Group::new(row)))
             }
@@ -226,7 +276,7 @@ impl Live {
         if let Some(command) = self.veil.command
             && group.hidden.back().is_none_or(|it| it.command != command)
         {
-            self.veil.touched.push_back((command, run.group));
+            self.veil.touched.push_back((command, id));
             let verdicts = group.verdicts.open().len();
             group.hidden.push_back(Before {
                 command,
@@ -236,51 +286,34 @@ impl Live {
             });
         }
         let (head, young_bytes) = (group.log.seq(), group.young_bytes);
-        entries.reserve(run.edits.len());
         let mut desk = Desk {
             group,
             space,
-            admission,
+            admission: sitting.admission,
             entries,
         };
-        if now_ms < desk.group.time_ms {
-            desk.reset_time(now_ms)?;
-        }
-        let epoch = desk.admission.epoch;
-        let step = seal::before_run(&mut desk, run, epoch, terms.rules)?;
-        desk.take_step(step, now_ms)?;
-        desk.take_sequels(terms.rules, now_ms)?;
-        let first = desk.entries.entries().len();
-        let answers = rules::admit(&mut desk, run, terms)?;
-        if desk.entries.entries().len() > first {
-            desk.keep_evidence(run, first, terms.rules)?;
-        }
-        desk.take_sequels(terms.rules, now_ms)?;
-        let step = seal::after_run(&mut desk, run, epoch, terms.rules, head == 0)?;
-        desk.take_step(step, now_ms)?;
+        let done = work(&mut desk).inspect_err(blame)?;
         if group.log.seq() > head {
-            group.upgrades.note(head + 1, terms.rules);
+            group.upgrades.note(head + 1, rules);
         }
         if group.log.seq() == 0 {
-            self.groups.remove(&run.group);
-            return Ok(answers);
+            self.groups.remove(&id);
+            return Ok(done);
         }
         progress.groups += u32::from(head == 0);
-        if terms.rules < digest::ROWS_SINCE_RULES {
+        if rules < digest::ROWS_SINCE_RULES {
             group.changes.undigested_memos = group.changes.memos.len();
         }
         if group.has_changes() && group.changed_in <= self.freezes {
             group.changed_in = self.freezes + 1;
-            self.changed.push(run.group);
+            self.changed.push(id);
         }
         let grown_bytes = group.young_bytes - young_bytes;
-        let edits = run.run.edits.iter();
-        let edit_bytes: usize = edits.map(|edit| edit.len() + Sheaf::ROW_BYTES).sum();
-        self.changed_bytes += grown_bytes + edit_bytes;
+        self.changed_bytes += grown_bytes;
         space
             .commons
             .young_bytes
             .fetch_add(grown_bytes as isize, Relaxed);
-        Ok(answers)
+        Ok(done)
     }
 }

@@ -7,7 +7,9 @@
 //! shard's next empty command has the held runs decided, which gives them the verdicts that they always had.
 //! Leaders propose nothing for a group that they know to have bad rows, so little more is held than a checkpoint's worth.
 //!
-//! Safety: groups share only the shard's time, which a held run still moves. Under earlier rules they also shared a
+//! A group and its private channels stop together, and their runs are held in one queue, since a run in one can change another.
+//!
+//! Safety: other groups share only the shard's time, which a held run still moves. Under earlier rules they also shared a
 //! command's allowance for strangers, and a copy gives up if what a held run might have spent of that could change a verdict.
 
 use std::collections::BTreeMap;
@@ -88,6 +90,21 @@ impl Doubt {
 }
 
 impl Noted {
+    /// Those that are stopped among a group and its private channels.
+    fn stopped_with(&self, group: &GroupId) -> impl Iterator<Item = GroupId> {
+        let (first, last) = group.family().into_inner();
+        self.groups
+            .range(first.0..=last.0)
+            .map(|(id, _)| GroupId(*id))
+    }
+
+    /// Under which of them the runs of all are held.
+    fn holder_for(&self, group: &GroupId) -> GroupId {
+        let has_runs = |it: &GroupId| self.groups.get(&it.0).is_some_and(|runs| !runs.is_empty());
+        let holder = self.stopped_with(group).find(has_runs);
+        (holder.or_else(|| self.stopped_with(group).next())).unwrap_or(*group)
+    }
+
     fn add_detour(&mut self, group: GroupId, place: u64) {
         let hash = Hash::of(&[&group.0, &place.to_le_bytes()]);
         let detour = u64::from_le_bytes(*hash.0.first_chunk().expect("8 of 32 bytes"));
@@ -117,7 +134,7 @@ impl Stops {
     }
 
     pub(super) fn has(&self, group: &GroupId) -> bool {
-        self.has_any.load(SeqCst) && self.noted.lock().groups.contains_key(&group.0)
+        self.has_any.load(SeqCst) && self.noted.lock().stopped_with(group).next().is_some()
     }
 }
 
@@ -239,7 +256,8 @@ impl Shard {
             strangers,
             doubt,
         };
-        noted.groups.entry(run.group.0).or_default().push(held);
+        let holder = noted.holder_for(&run.group);
+        noted.groups.entry(holder.0).or_default().push(held);
         Ok(())
     }
 
@@ -250,21 +268,23 @@ impl Shard {
         }
         let stopped = Vec::from_iter(self.space.stops.noted.lock().groups.keys().copied());
         let stopped = stopped.into_iter().map(GroupId);
-        stopped.filter(|it| !self.has_bad_rows(it)).collect()
+        let (mut mended, bad): (Vec<_>, Vec<_>) = stopped.partition(|it| !self.has_bad_rows(it));
+        mended.retain(|it| !bad.iter().any(|bad| it.family().contains(bad)));
+        mended
     }
 
     /// Has each of those go on, and gives the entries of its held runs.
     pub fn take_up_mended(&self) -> Result<Vec<(GroupId, Entries)>, Error> {
-        let take_up = |group| {
-            let mut entries = Entries::default();
-            self.space.guard(|| self.take_up(group, &mut entries))?;
-            Ok((group, entries))
-        };
-        self.mended_groups().into_iter().map(take_up).collect()
+        let (mended, mut all) = (self.mended_groups(), Entries::default());
+        for group in mended {
+            all.beside(group);
+            self.space.guard(|| self.take_up(group, &mut all))?;
+        }
+        Ok(all.take_beside())
     }
 
-    /// Decides a group's held runs. Readers are let in only after the last.
-    fn take_up(&self, group: GroupId, entries: &mut Entries) -> Result<(), Error> {
+    /// Decides a group's held runs. Readers are let in only after the last. Each log's entries go beside `logs`.
+    fn take_up(&self, group: GroupId, logs: &mut Entries) -> Result<(), Error> {
         let stops = &self.space.stops;
         let all = std::mem::take(stops.noted.lock().groups.entry(group.0).or_default());
         let mut left = 0;
@@ -290,6 +310,7 @@ impl Shard {
                     strangers
                 },
             };
+            let entries = logs.beside(run.group);
             self.change(|live| {
                 live.admit(
                     &self.space,
@@ -299,6 +320,9 @@ impl Shard {
                     entries,
                 )
             })?;
+            for (log, more) in entries.take_beside() {
+                logs.beside(log).extend(more.iter());
+            }
             left = admission.strangers;
             if !is_own {
                 doubt.check(strangers, left)?;

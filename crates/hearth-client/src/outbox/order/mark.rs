@@ -123,6 +123,7 @@ impl Mark {
                 | Action::CreateInvite { .. }
                 | Action::RevokeInvite { .. }
                 | Action::CreateChannel { .. }
+                | Action::CreatePrivateChannel { .. }
                 | Action::RenameChannel { .. }
                 | Action::CloseChannel { .. }
                 | Action::LimitChannel { .. }
@@ -160,6 +161,7 @@ impl Mark {
             changes_names: matches!(
                 action,
                 Action::CreateChannel { .. }
+                    | Action::CreatePrivateChannel { .. }
                     | Action::RenameChannel { .. }
                     | Action::CloseChannel { .. }
                     | Action::CreateRole { .. }
@@ -197,6 +199,7 @@ fn rank(action: &Action) -> Rank {
         | Action::Leave { .. }
         | Action::CreateInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::CloseChannel { .. }
         | Action::LimitChannel { .. }
@@ -251,6 +254,7 @@ fn switch(action: &Action) -> Option<u64> {
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::CloseChannel { .. }
         | Action::CreateRole { .. }

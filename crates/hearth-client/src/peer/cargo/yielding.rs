@@ -42,6 +42,7 @@ impl UnderSeal {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::RenameChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }

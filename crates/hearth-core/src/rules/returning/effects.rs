@@ -57,6 +57,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::RenameChannel { .. }
             | Action::CloseChannel { .. }
             | Action::LimitChannel { .. }
@@ -222,11 +223,11 @@ impl<L: Ledger> Case<'_, L> {
                 self.revoke_invite(actor, invite)
             }
             // Its name may be taken by a channel whose renaming is still to return, so both keep it.
-            Action::CreateChannel { ref name } => {
-                let channel = self.core()?.channels.len();
-                ensure(channel < limits::CHANNELS, Reason::LimitReached)?;
-                let (channel, name) = (channel as ChannelNo, name.clone());
-                Ok(Effect::Channel { channel, name })
+            Action::CreateChannel { ref name } => self.channel_again(name),
+            Action::CreatePrivateChannel { ref name, role } => {
+                self.needs_role(role)?;
+                let effect = self.channel_again(name)?;
+                self.for_holders(effect, &role)
             }
             Action::RenameChannel {
                 channel: id,
@@ -238,7 +239,11 @@ impl<L: Ledger> Case<'_, L> {
                 let closed = self.core()?.channels[usize::from(channel)].closed;
                 unless(closed, Reason::ChannelClosed)?;
                 let name = name.clone();
-                Ok(Effect::Channel { channel, name })
+                Ok(Effect::Channel {
+                    channel,
+                    name,
+                    role: None,
+                })
             }
             Action::CloseChannel { channel } => {
                 self.needs_channel(channel)?;
@@ -287,6 +292,17 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Ban { .. }
             | Action::BanAndHide { .. } => unreachable!("these need no number"),
         }
+    }
+
+    fn channel_again(&mut self, name: &str) -> Ruling<Effect, L> {
+        let channel = self.core()?.channels.len();
+        ensure(channel < limits::CHANNELS, Reason::LimitReached)?;
+        let (channel, name, role) = (channel as ChannelNo, name.into(), None);
+        Ok(Effect::Channel {
+            channel,
+            name,
+            role,
+        })
     }
 
     /// Pins a post, or moves it if it is pinned.
@@ -403,7 +419,10 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     pub(super) fn needs_channel(&mut self, id: EditId) -> Ruling<ChannelNo, L> {
-        self.needs(id)?;
+        // A private channel's log has its channel, and no verdict on the edit that made that.
+        if self.core()?.channel(&id).is_none() {
+            self.needs(id)?;
+        }
         Ok(self.core()?.channel(&id).ok_or(Reason::WrongTarget)?.0)
     }
 

@@ -48,6 +48,7 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn judge(&mut self, run: &OpenRun, place: usize) -> Ruling<Effect, L> {
         let renamed = self.naming_twins(&run.edits[place].1)?;
         let edit = renamed.as_ref().unwrap_or(&run.edits[place].1);
+        self.check_place(&edit.action)?;
         let shown = run.precedent.as_ref();
         let mut named = None;
         if self.ranks(&edit.action) && !shown.is_some_and(Precedent::proves_saving) {

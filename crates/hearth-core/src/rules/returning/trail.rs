@@ -196,6 +196,7 @@ impl Subject {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }
             | Action::Post { .. }

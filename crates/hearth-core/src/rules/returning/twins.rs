@@ -181,7 +181,9 @@ impl<L: Ledger> Case<'_, L> {
                 self.decided(post)?,
                 Some(Decided::Saved { made: Made::Post(place, _), .. }) if place == at
             ),
-            (Action::CreateChannel { .. }, _) if self.core()?.channel(&id).is_some() => {
+            (Action::CreateChannel { .. } | Action::CreatePrivateChannel { .. }, _)
+                if self.core()?.channel(&id).is_some() =>
+            {
                 self.act(seq)?.is_some_and(|it| it.author == author)
             }
             (Action::CreateRole { .. }, _) if self.core()?.role(&id).is_some() => {

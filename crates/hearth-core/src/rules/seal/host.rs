@@ -5,7 +5,7 @@
 
 use super::{LineageOf, doubt, is_unlisted, lineage, state, vouching};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
-use crate::rules::{Barred, Decided, Ledger, Memo, Twin, reset, returning};
+use crate::rules::{Barred, Decided, Ledger, Memo, Twin, private, reset, returning};
 use crate::{
     Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
     Precedent, RoleSpec, Standing, limits,
@@ -54,7 +54,8 @@ pub fn before_run<L: Ledger>(
         devices.extend(closers(ledger)?);
     }
     let is_closer = devices.iter().any(|it| it.did == run.run.author);
-    let has_a_say = returns || (is_awaited || is_closer) && !is_revoked(ledger, run)?;
+    let has_a_say = !run.group.is_channel()
+        && (returns || (is_awaited || is_closer) && !is_revoked(ledger, run)?);
     for (id, edit) in run.edits.iter().filter(|_| has_a_say) {
         let shown = shown_by(ledger, run, &edit.action)?;
         // A revoked device cannot ask what has survived, and sends it all. That shows nothing lost.
@@ -254,8 +255,12 @@ fn closes(role: &RoleSpec) -> bool {
     role.permissions.iter().any(|it| CLOSING.contains(it))
 }
 
-/// The devices of all who can make a closing now.
+/// The devices of all who can make a closing now. A private channel's closings are its group's.
 fn closers<L: Ledger>(ledger: &mut L) -> Result<Vec<Awaited>, L::Error> {
+    let core = ledger.page(PageKey::Core)?.core();
+    if let Some(host) = core.and_then(|it| it.within.and(it.host)) {
+        return Ok(vec![private::group_seal(host)]);
+    }
     let members = holders(ledger, |role| closes(&role.spec))?;
     devices_of(ledger, &members)
 }

@@ -33,6 +33,7 @@ fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::CloseChannel { .. }
         | Action::LimitChannel { .. }
@@ -81,6 +82,7 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
         | Action::SetName { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
+        | Action::CreatePrivateChannel { .. }
         | Action::RenameChannel { .. }
         | Action::LimitChannel { .. }
         | Action::CreateRole { .. }
@@ -291,6 +293,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::SetName { .. }
             | Action::CreateInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::RenameChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }

@@ -33,6 +33,7 @@ impl Subject {
             | Action::Timeout { member, .. } => Self::Member(member),
             Action::Post { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::CreateRole { .. }
             | Action::CreateInvite { .. } => Self::Made(id),
             Action::RenameChannel { channel: it, .. }

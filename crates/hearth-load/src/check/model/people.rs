@@ -239,7 +239,11 @@ impl Model {
                 people.owner = Some(request.author);
                 self.settings.found(entry.id, profile);
                 let profile = profile.clone();
-                Effect::Found { host, profile }
+                Effect::Found {
+                    host,
+                    profile,
+                    within: None,
+                }
             }
             Action::HandOver { member } => {
                 people.owner = Some(Print::of(&member));

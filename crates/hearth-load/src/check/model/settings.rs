@@ -285,14 +285,22 @@ impl Model {
                     posts: 0,
                 };
                 settings.channels.insert(entry.id, made);
-                Effect::Channel { channel, name }
+                Effect::Channel {
+                    channel,
+                    name,
+                    role: None,
+                }
             }
             Action::RenameChannel { channel, name, .. } => {
                 settings.versions.insert(channel, version);
                 let renamed = settings.channels.get_mut(&channel)?;
                 renamed.name.clone_from(&name);
                 let channel = renamed.number;
-                Effect::Channel { channel, name }
+                Effect::Channel {
+                    channel,
+                    name,
+                    role: None,
+                }
             }
             Action::CloseChannel { channel } => {
                 let closed = settings.channels.get_mut(&channel)?;

@@ -64,7 +64,7 @@ impl Node {
             };
             let is_ordinary =
                 (open.edits.iter()).any(|(_, it)| it.action.class() == Class::Ordinary);
-            if is_ordinary && catalog.orders().suspended.contains(&open.group)
+            if is_ordinary && open.group.is_covered_by(&catalog.orders().suspended)
                 || is_apart
                     && !(open.edits.iter())
                         .all(|(_, it)| matches!(it.action, Action::RevokeKey { .. }))

@@ -114,7 +114,7 @@ fn led_here(node: &Node, shards: &[ShardId], only: Option<GroupId>) -> Vec<(Shar
                     seal,
                     is_over,
                     is_wary,
-                    is_private: !pages[0].core()?.is_public(),
+                    is_private: pages[0].core()?.has_secrets(),
                 });
             }
         }

@@ -233,7 +233,11 @@ impl<L: Ledger> Case<'_, L> {
                 let (channel, name) = (self.needs_channel(id)?, name.clone());
                 let closed = self.core()?.channels[usize::from(channel)].closed;
                 unless(closed.filter(|_| self.rules < 6), Reason::ChannelClosed)?;
-                Ok(Effect::Channel { channel, name })
+                Ok(Effect::Channel {
+                    channel,
+                    name,
+                    role: None,
+                })
             }
             (&Subject::Version(id), Value::Role(spec)) => Ok(Effect::Role {
                 role: self.needs_role(id)?,

@@ -85,6 +85,7 @@ impl Value {
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }
             | Action::Post { .. }

@@ -1,0 +1,252 @@
+//! The entries that bring a private channel's log level with its group.
+
+use super::group_seal;
+use super::survey::{Person, Sealing, Survey, core, hiding, name, row};
+use crate::page::{Channel, SealStep, Waivers};
+use crate::rules::{Ledger, reset, seal};
+use crate::{Did, Effect, Entry, MemberNo, Profile, RoleNo, Standing, Within};
+
+/// A channel's log, while the host writes to it.
+struct Log<'a, L: Ledger> {
+    ledger: &'a mut L,
+    survey: &'a Survey,
+    role: RoleNo,
+    now_ms: u64,
+    enter: fn(&mut L, Entry) -> Result<(), L::Error>,
+}
+
+impl Survey {
+    /// Has `enter` [add](reset::enter) what the log of one of its [channels](Self::channels) lacks, from its
+    /// founding on. A log that is another's, since their ids collide, gets nothing.
+    pub fn bring_level<L: Ledger>(
+        &self,
+        ledger: &mut L,
+        within: Within,
+        now_ms: u64,
+        enter: fn(&mut L, Entry) -> Result<(), L::Error>,
+    ) -> Result<(), L::Error> {
+        let channel = self.channels.iter().find(|it| it.id == within.channel);
+        let Some((channel, role)) = channel.and_then(|it| Some((it, it.private?))) else {
+            return Ok(());
+        };
+        let mut log = Log {
+            ledger,
+            survey: self,
+            role,
+            now_ms,
+            enter,
+        };
+        if log.ledger.head() == 0 {
+            let name = channel.name.clone();
+            let found = Effect::Found {
+                host: self.host,
+                profile: Profile {
+                    name,
+                    ..Profile::default()
+                },
+                within: Some(within),
+            };
+            log.write_as(self.owner, found)?;
+        } else if core(log.ledger)?.within != Some(within) {
+            return Ok(());
+        }
+        log.follow_seal()?;
+        log.follow_settings(channel)?;
+        (self.people.iter()).try_for_each(|it| log.follow_person(it))?;
+        log.follow_owner()
+    }
+}
+
+impl<L: Ledger> Log<'_, L> {
+    fn write_as(&mut self, author: Did, effect: Effect) -> Result<(), L::Error> {
+        let (seq, time_ms) = (self.ledger.head() + 1, self.now_ms);
+        let id = reset::id_of(seq, time_ms);
+        (self.enter)(
+            self.ledger,
+            Entry {
+                seq,
+                time_ms,
+                id,
+                author,
+                effect,
+            },
+        )
+    }
+
+    fn write(&mut self, effect: Effect) -> Result<(), L::Error> {
+        self.write_as(Did::of(&self.survey.host), effect)
+    }
+
+    fn step(&mut self, step: SealStep) -> Result<(), L::Error> {
+        let entry = seal::entry_for(self.ledger, step, self.now_ms)?;
+        (self.enter)(self.ledger, entry)
+    }
+
+    /// Each epoch is marked by a seal, even if the group's is over, since returning edits are placed by it.
+    fn follow_seal(&mut self) -> Result<(), L::Error> {
+        let Survey {
+            epoch,
+            sealing,
+            host,
+            ..
+        } = *self.survey;
+        if epoch <= 1 {
+            return Ok(());
+        }
+        let lineage = seal::lineage(self.ledger)?;
+        let (is_due, awaited) = (lineage.is_due(epoch), group_seal(host));
+        let since = lineage.latest().filter(|_| !is_due);
+        let waits = SealStep::Waits {
+            epoch,
+            after: since.map_or(self.ledger.head(), |it| it.seq),
+            awaited: vec![awaited],
+            more: false,
+            missing: Vec::new(),
+        };
+        let met = SealStep::Met {
+            closings: Vec::new(),
+            devices: vec![awaited],
+        };
+        if is_due {
+            self.step(waits.clone())?;
+        }
+        let ended = SealStep::Ended {
+            waive: Waivers::default(),
+        };
+        let now = core(self.ledger)?.seal.as_ref().map(|it| it.ended);
+        let steps = match (now, sealing) {
+            (Some(_), Sealing::None) => vec![met],
+            (None, Sealing::Whole) => vec![waits],
+            (None, Sealing::Ended) => vec![waits, ended],
+            (Some(None), Sealing::Ended) => vec![ended],
+            (Some(Some(_)), Sealing::Whole) => vec![met, waits],
+            _ => Vec::new(),
+        };
+        steps.into_iter().try_for_each(|it| self.step(it))
+    }
+
+    /// The roles have the group's numbers. The channel is number 0 here.
+    fn follow_settings(&mut self, wanted: &Channel) -> Result<(), L::Error> {
+        let (core, channel, mut effects) = (core(self.ledger)?, 0, Vec::new());
+        for (role, spec) in (0..).zip(&self.survey.roles) {
+            if core
+                .roles
+                .get(usize::from(role))
+                .is_none_or(|it| it.spec != *spec)
+            {
+                let (spec, ends) = (spec.clone(), Vec::new());
+                effects.push(Effect::Role { role, spec, ends });
+            }
+        }
+        if let Some(held) = core.channels.first() {
+            let limits = |it: &Channel| (it.read_only.is_some(), it.slow);
+            if held.name != wanted.name {
+                let (name, role) = (wanted.name.clone(), None);
+                effects.push(Effect::Channel {
+                    channel,
+                    name,
+                    role,
+                });
+            }
+            if limits(held) != limits(wanted) {
+                let (read_only, slow) = limits(wanted);
+                effects.push(Effect::LimitChannel {
+                    channel,
+                    read_only,
+                    slow,
+                });
+            }
+            if held.closed.is_none() && wanted.closed.is_some() {
+                effects.push(Effect::CloseChannel { channel });
+            }
+        }
+        effects.into_iter().try_for_each(|it| self.write(it))
+    }
+
+    /// Someone who has never had access gets no row.
+    fn follow_person(&mut self, person: &Person) -> Result<(), L::Error> {
+        let did = person.did;
+        let has_access = person.standing == Standing::Active
+            && (did == self.survey.owner || person.roles.contains(&self.role));
+        let (member, from) = match self.ledger.author(&did)?.member {
+            Some(number) => (number, row(self.ledger, number)?.map(|it| it.standing)),
+            None if has_access || person.needs_number => (core(self.ledger)?.known, None),
+            None => return Ok(()),
+        };
+        let to = match (person.standing, from) {
+            _ if has_access => Standing::Active,
+            (Standing::Banned, _) => Standing::Banned,
+            (_, Some(out @ (Standing::Left | Standing::Removed))) => out,
+            (Standing::Left, _) => Standing::Left,
+            _ => Standing::Removed,
+        };
+        if (from, hiding(self.ledger, &did)?) != (Some(to), person.hidden) {
+            self.stand(member, did, (from, to), person.hidden)?;
+        }
+        if name(self.ledger, &did)? != person.name {
+            let name = person.name.clone();
+            self.write_as(did, Effect::Name { name })?;
+        }
+        let Some(held) = row(self.ledger, member)?.filter(|_| has_access) else {
+            return Ok(());
+        };
+        let taken = held.roles.iter().filter(|it| !person.roles.contains(it));
+        let given = person.roles.iter().filter(|it| !held.roles.contains(it));
+        for &role in taken.chain(given) {
+            let (on, also, ends) = (person.roles.contains(&role), Vec::new(), Vec::new());
+            self.write(Effect::AssignRole {
+                member,
+                role,
+                on,
+                also,
+                ends,
+            })?;
+        }
+        let (held_ms, until) = (held.timeout.map_or(0, |it| it.until_ms), person.timeout_ms);
+        if held_ms != until && held_ms.max(until) > self.now_ms {
+            self.write(Effect::Timeout { member, until })?;
+        }
+        Ok(())
+    }
+
+    /// The former owner stays only by the role.
+    fn follow_owner(&mut self) -> Result<(), L::Error> {
+        let former = core(self.ledger)?.owner;
+        let owner = self.ledger.author(&self.survey.owner)?.member;
+        let Some(member) = owner.filter(|it| *it != former) else {
+            return Ok(());
+        };
+        let (lifts, ends) = (false, Vec::new());
+        self.write(Effect::Owner {
+            member,
+            lifts,
+            ends,
+        })?;
+        match row(self.ledger, former)? {
+            Some(it) if it.standing == Standing::Active && !it.roles.contains(&self.role) => {
+                let change = (Some(it.standing), Standing::Removed);
+                self.stand(former, it.did, change, (false, false))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn stand(
+        &mut self,
+        member: MemberNo,
+        did: Did,
+        (from, to): (Option<Standing>, Standing),
+        (hides, hides_reactions): (bool, bool),
+    ) -> Result<(), L::Error> {
+        self.write(Effect::Standing {
+            member,
+            did,
+            from,
+            to,
+            invite: None,
+            hides,
+            hides_reactions,
+            ends: Vec::new(),
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Private channels: each has a log of its own, whose members the host copies from its group.
+//!
+//! The group's log has the channel, with its name, limits and role, and none of its posts. The channel's log is
+//! like a private group's, but members can only write and moderate posts there. Everything else in it is an entry
+//! of the host's. After each run in the group, the host makes a [`Survey`] of what that run has changed, and has
+//! each channel [follow](Survey::bring_level) it in the same command.
+//!
+//! Safety: both logs are on one shard, so a command is saved in both or in neither. A member who loses access is
+//! therefore out of the channel's log before any later post is in it, and every check of access to a private group
+//! holds for the channel as it stands. The channel's entries are worked out by comparing, so it does not matter
+//! whether an edit, a returning edit or a sequel made the change.
+
+mod following;
+mod survey;
+
+pub use self::survey::Survey;
+use super::Ledger;
+use super::decide::{Case, Ruling};
+use crate::page::{Awaited, SealStep, Waivers};
+use crate::{Action, Did, Effect, Entry, PageKey, PublicKey, Reason, limits};
+
+/// The first version of the rules that has private channels.
+pub const SINCE_RULES: u16 = 7;
+
+/// What a channel's seal waits for: the host's word that its group's seal has gone.
+pub(super) fn group_seal(host: PublicKey) -> Awaited {
+    let (did, key) = (Did::of(&host), Some(host));
+    Awaited { did, key }
+}
+
+/// Whether the host may make this entry in a private channel's log, which it founds if it is the first.
+///
+/// An audit of one log cannot tell whether the group's called for it. So this checks only that it fits the state.
+pub fn may_enter<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<bool, L::Error> {
+    if ledger.head() == 0 {
+        let is_channels = matches!(
+            entry.effect,
+            Effect::Found {
+                within: Some(_),
+                ..
+            }
+        );
+        return Ok(is_channels && entry.is_hosts());
+    }
+    let core = ledger.page(PageKey::Core)?.core();
+    let Some(core) = core.filter(|it| it.within.is_some() && entry.is_hosts()) else {
+        return Ok(false);
+    };
+    let (known, roles) = (core.known, core.roles.len());
+    Ok(match entry.effect {
+        Effect::Standing {
+            member, did, from, ..
+        } => match ledger.author(&did)?.member {
+            Some(number) => {
+                let row = ledger.page(PageKey::member(number))?.member(number);
+                number == member && row.map(|it| it.standing) == from
+            }
+            None => member == known && from.is_none(),
+        },
+        Effect::AssignRole { member, role, .. } => member < known && usize::from(role) < roles,
+        Effect::Timeout { member, .. } | Effect::Owner { member, .. } => member < known,
+        Effect::Role { role, .. } => usize::from(role) <= roles.min(limits::ROLES),
+        Effect::Channel { channel, .. }
+        | Effect::CloseChannel { channel }
+        | Effect::LimitChannel { channel, .. } => channel == 0,
+        Effect::Name { .. } => true,
+        _ => {
+            matches!(entry.seal_step(), Some(SealStep::Ended { waive }) if *waive == Waivers::default())
+        }
+    })
+}
+
+impl Action {
+    /// Whether it can be saved in a private channel's log. The others are for the channel's group.
+    pub fn fits_a_channel(&self) -> bool {
+        matches!(
+            self,
+            Self::Post { .. }
+                | Self::Revise { .. }
+                | Self::React { .. }
+                | Self::ClearReaction { .. }
+                | Self::Hide { .. }
+                | Self::Pin { .. }
+                | Self::MovePin { .. }
+                | Self::Unpin { .. }
+                | Self::Retract { .. }
+                | Self::Abandon { .. }
+                | Self::RevokeKey { .. }
+                | Self::Report { .. }
+                | Self::Prove { .. }
+        )
+    }
+}
+
+impl<L: Ledger> Case<'_, L> {
+    /// Rejects what only a group takes, in a private channel's log. No proof gets it past this.
+    pub(super) fn check_place(&mut self, action: &Action) -> Ruling<(), L> {
+        if action.fits_a_channel() || self.core()?.within.is_none() {
+            return Ok(());
+        }
+        Err(match action {
+            Action::Recall { .. } | Action::Claim { .. } | Action::Vouch { .. } => Reason::NoChange,
+            _ => Reason::NotPermitted,
+        }
+        .into())
+    }
+}

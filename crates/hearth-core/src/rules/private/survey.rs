@@ -1,0 +1,234 @@
+//! What a group's private channels must agree with.
+
+use crate::page::{Channel, Core, Member, PAGE_ROWS};
+use crate::rules::{Ledger, seal};
+use crate::{
+    Did, Effect, Entry, GroupId, MemberNo, OpenRun, Page, PageKey, PublicKey, RoleNo, RoleSpec,
+    Standing, Within,
+};
+
+/// A group's settings and some of its members, as they are now.
+pub struct Survey {
+    pub(super) group: GroupId,
+    pub(super) host: PublicKey,
+    pub(super) epoch: u32,
+    pub(super) owner: Did,
+    pub(super) roles: Vec<RoleSpec>,
+    pub(super) sealing: Sealing,
+    /// The private ones.
+    pub(super) channels: Vec<Channel>,
+    /// The owner, and those who may have changed, or be new to a channel.
+    pub(super) people: Vec<Person>,
+}
+
+/// How far a group's seal has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sealing {
+    None,
+    /// New posts are taken and shown.
+    Ended,
+    Whole,
+}
+
+/// One person, as their group has them.
+pub(super) struct Person {
+    pub(super) did: Did,
+    pub(super) standing: Standing,
+    /// Whether a ban hides their posts, and their reactions.
+    pub(super) hidden: (bool, bool),
+    pub(super) roles: Vec<RoleNo>,
+    pub(super) timeout_ms: u64,
+    pub(super) name: String,
+    /// Whether they need a number in the channel, even if they are out.
+    pub(super) needs_number: bool,
+}
+
+impl Survey {
+    /// Whether any of a run's new entries could concern a private channel. Posts and reactions do not.
+    #[inline]
+    pub fn may_be_due(entries: &[Entry]) -> bool {
+        entries.iter().any(concerns_channels)
+    }
+
+    /// What follows from the newest `entries` of `group`, unless it has no private channel.
+    pub fn after<L: Ledger>(
+        ledger: &mut L,
+        (group, epoch): (GroupId, u32),
+        entries: &[Entry],
+    ) -> Result<Option<Self>, L::Error> {
+        let Some(mut survey) = Self::of(ledger, group, epoch)? else {
+            return Ok(None);
+        };
+        let mut numbers = Vec::new();
+        for entry in entries.iter().filter(|it| concerns_channels(it)) {
+            match entry.effect {
+                Effect::Standing { member, .. }
+                | Effect::AssignRole { member, .. }
+                | Effect::Timeout { member, .. } => numbers.push(member),
+                Effect::Name { .. } => numbers.extend(ledger.author(&entry.author)?.member),
+                Effect::Channel {
+                    role: Some(role), ..
+                } => numbers.extend(holders(ledger, role)?),
+                _ => {}
+            }
+        }
+        numbers.sort_unstable();
+        numbers.dedup();
+        for number in numbers {
+            survey.people.extend(person(ledger, number)?);
+        }
+        Ok(Some(survey))
+    }
+
+    /// What must precede a `run` that returns to a channel of `group` after a loss. It waits for its author to have a
+    /// number there, and the role that once gave them one may never come back.
+    pub fn before_return<L: Ledger>(
+        ledger: &mut L,
+        (group, epoch): (GroupId, u32),
+        run: &OpenRun,
+    ) -> Result<Option<Self>, L::Error> {
+        let number = ledger.author(&run.run.author)?.member;
+        let (Some(number), Some(mut survey)) = (number, Self::of(ledger, group, epoch)?) else {
+            return Ok(None);
+        };
+        survey
+            .people
+            .extend(person(ledger, number)?.map(|it| Person {
+                needs_number: true,
+                ..it
+            }));
+        Ok(Some(survey))
+    }
+
+    /// The private channels.
+    pub fn channels(&self) -> impl Iterator<Item = Within> {
+        let group = self.group;
+        (self.channels.iter()).map(move |it| Within {
+            group,
+            channel: it.id,
+        })
+    }
+
+    fn of<L: Ledger>(ledger: &mut L, group: GroupId, epoch: u32) -> Result<Option<Self>, L::Error> {
+        let core = core(ledger)?;
+        let channels = Vec::from_iter(
+            core.channels
+                .iter()
+                .filter(|it| it.private.is_some())
+                .cloned(),
+        );
+        let Some(host) = core.host.filter(|_| !channels.is_empty()) else {
+            return Ok(None);
+        };
+        let roles = core.roles.iter().map(|it| it.spec.clone()).collect();
+        let mut sealing = match &core.seal {
+            None => Sealing::None,
+            Some(it) if it.ended.is_some() && it.missing.is_empty() && it.claimed.is_empty() => {
+                Sealing::Ended
+            }
+            Some(_) => Sealing::Whole,
+        };
+        let owner = core.owner;
+        if epoch > 1 && seal::lineage(ledger)?.is_due(epoch) {
+            sealing = Sealing::Whole;
+        }
+        Ok(person(ledger, owner)?.map(|owner| Self {
+            group,
+            host,
+            epoch,
+            owner: owner.did,
+            roles,
+            sealing,
+            channels,
+            people: vec![owner],
+        }))
+    }
+}
+
+fn concerns_channels(entry: &Entry) -> bool {
+    match entry.effect {
+        // A newcomer has no role.
+        Effect::Standing {
+            from: None,
+            to: Standing::Active | Standing::Requested,
+            ..
+        } => false,
+        Effect::Standing { .. }
+        | Effect::AssignRole { .. }
+        | Effect::Timeout { .. }
+        | Effect::Name { .. }
+        | Effect::Owner { .. }
+        | Effect::Role { .. }
+        | Effect::Channel { .. }
+        | Effect::CloseChannel { .. }
+        | Effect::LimitChannel { .. } => true,
+        Effect::Abandon { .. } => entry.moves_seal(),
+        Effect::Found { .. }
+        | Effect::Profile { .. }
+        | Effect::Door { .. }
+        | Effect::CreateInvite { .. }
+        | Effect::RevokeInvite { .. }
+        | Effect::Pin { .. }
+        | Effect::Unpin { .. }
+        | Effect::Hide { .. }
+        | Effect::Post(_)
+        | Effect::Revise(_)
+        | Effect::React(_)
+        | Effect::Retract { .. }
+        | Effect::RevokeKey { .. } => false,
+    }
+}
+
+#[expect(clippy::expect_used, reason = "the core's key holds the core")]
+pub(super) fn core<L: Ledger>(ledger: &mut L) -> Result<&Core, L::Error> {
+    let page = ledger.page(PageKey::Core)?;
+    Ok(page.core().expect("the core's key holds the core"))
+}
+
+pub(super) fn row<L: Ledger>(ledger: &mut L, number: MemberNo) -> Result<Option<Member>, L::Error> {
+    Ok(ledger
+        .page(PageKey::member(number))?
+        .member(number)
+        .cloned())
+}
+
+/// Whether a ban hides someone's posts, and their reactions.
+pub(super) fn hiding<L: Ledger>(ledger: &mut L, did: &Did) -> Result<(bool, bool), L::Error> {
+    let ban = core(ledger)?.hidden_author(did);
+    Ok((ban.is_some(), ban.is_some_and(|it| it.member.is_some())))
+}
+
+pub(super) fn name<L: Ledger>(ledger: &mut L, did: &Did) -> Result<String, L::Error> {
+    Ok(ledger
+        .page(PageKey::names(did))?
+        .name(did)
+        .unwrap_or_default()
+        .into())
+}
+
+fn person<L: Ledger>(ledger: &mut L, number: MemberNo) -> Result<Option<Person>, L::Error> {
+    let Some(row) = row(ledger, number)? else {
+        return Ok(None);
+    };
+    Ok(Some(Person {
+        did: row.did,
+        standing: row.standing,
+        hidden: hiding(ledger, &row.did)?,
+        roles: row.roles,
+        timeout_ms: row.timeout.map_or(0, |it| it.until_ms),
+        name: name(ledger, &row.did)?,
+        needs_number: false,
+    }))
+}
+
+fn holders<L: Ledger>(ledger: &mut L, role: RoleNo) -> Result<Vec<MemberNo>, L::Error> {
+    let mut holders = Vec::new();
+    for page in 0..core(ledger)?.known.div_ceil(PAGE_ROWS) {
+        if let Page::Members(rows) = ledger.page(PageKey::Members(page))? {
+            let rows = (page * PAGE_ROWS..).zip(rows);
+            holders
+                .extend(rows.filter_map(|(number, it)| it.roles.contains(&role).then_some(number)));
+        }
+    }
+    Ok(holders)
+}
