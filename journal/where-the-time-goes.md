@@ -84,3 +84,7 @@ The third loan lasted an hour, since one builder's run followed another's. The s
 5. With the beat landed: what do the worst day, half of the network, `hot-group` and `cost-storm` now wait for?
 6. Does a little backlog ride with the next beat for nothing? Do the pace's new rule, and a higher cap, drain the worst day in 60 s?
 7. With all of that landed, where does the time go now? And how much of the gain is the load tool's? For that, `3cb252dc` runs under today's tool, on the same machine.
+
+Later loans of the same machine asked these, each written before its run.
+
+8. Why do the nodes' threads queue beside idle cores, and which way of scheduling them ends that? And when all relays of the half start cold, is every view fresh within 30 s?
