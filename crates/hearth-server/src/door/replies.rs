@@ -92,7 +92,7 @@ impl Door<'_> {
             (Call::GetBodies(get), Reply::GetBodies(found)) => {
                 let named = self.named(&get.refs, taker(get.hidden)?);
                 let absent = get.refs.iter().zip(&named).filter_map(|(&body, judged)| {
-                    let why = judged.err()?.told()?;
+                    let why = judged.err()?.told(stale)?;
                     Some(Absence { body, why })
                 });
                 found.absent = absent.collect();

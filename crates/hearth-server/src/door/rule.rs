@@ -25,11 +25,12 @@ pub(crate) enum Refusal {
 }
 
 impl Refusal {
-    /// What the reader is told, if asking again soon cannot help.
-    pub(super) fn told(self) -> Option<Absent> {
+    /// What the reader is told, if asking again soon cannot help. A `stale` replica cannot tell a version that was
+    /// replaced from one that it has yet to hear of.
+    pub(super) fn told(self, stale: bool) -> Option<Absent> {
         match self {
             Self::Withdrawn => Some(Absent::Withdrawn),
-            Self::Replaced => Some(Absent::Replaced),
+            Self::Replaced => (!stale).then_some(Absent::Replaced),
             Self::Withheld => Some(Absent::Withheld),
             Self::NotAtHand => None,
         }

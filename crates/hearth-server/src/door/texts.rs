@@ -2,7 +2,8 @@
 //!
 //! Safety: a body is listed before it is asked for, and every [`Withdrawal`] that the feed passes on from then on voids
 //! it. Only a confirmed reply is taken, so that knows of all earlier ones. Whoever gives out a reply must first have
-//! the feed reach a head that was confirmed after the bodies came.
+//! the feed reach a head that was confirmed after the bodies came. A reason for absence can end with no withdrawal, as
+//! when a post is shown again. So a reply that gives one states the number at which it was given, and no later one.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use hearth_core::wire::Reply;
 use hearth_core::wire::call::{Absence, Absent, Bodies, Body, BodyRef};
-use hearth_core::{Cid, limits};
+use hearth_core::{Cid, Seq, limits};
 use parking_lot::Mutex;
 
 use super::{Admitted, Cleared, REQUEST_BYTES, Withdrawal};
@@ -41,7 +42,8 @@ enum Said {
 
 enum Found {
     Body(Body),
-    Absent(Absent),
+    /// The reason held at this number or soon after.
+    Absent(Absent, Seq),
     /// Nobody who has it could be reached.
     Missing,
 }
@@ -79,7 +81,7 @@ impl<C> Texts<C> {
             if !matches!(
                 said,
                 Said::Answer {
-                    found: Found::Absent(_) | Found::Missing,
+                    found: Found::Absent(..) | Found::Missing,
                     ..
                 }
             ) {
@@ -150,7 +152,8 @@ impl<C> Texts<C> {
                 let (uri, cid) = (body.uri, Cid::of(&body.bytes));
                 answers.insert(BodyRef { uri, cid }, Found::Body(body.clone()));
             }
-            answers.extend((reply.absent.iter()).map(|it| (it.body, Found::Absent(it.why))));
+            let absent = |it: &Absence| (it.body, Found::Absent(it.why, reply.seq));
+            answers.extend(reply.absent.iter().map(absent));
             // Those that it lacks could otherwise have taken it past its size.
             let size_bytes: usize = reply.bodies.iter().map(|it| it.bytes.len()).sum();
             let lacking = wanted.len().saturating_sub(answers.len());
@@ -178,7 +181,7 @@ impl Said {
         };
         let is_met = match found {
             Found::Body(body) => !body.uncached || *came >= need.since,
-            Found::Absent(_) => *asked >= need.since,
+            Found::Absent(..) => *asked >= need.since,
             Found::Missing => *came + need.tolerance >= need.since,
         };
         is_met.then_some(found)
@@ -193,25 +196,64 @@ impl Cleared<Reply> {
         reader: Admitted,
     ) -> Option<Self> {
         let (mut bodies, mut absent, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut seq = reader.until();
         for text in texts {
             match text.said.lock().meets(need)? {
                 Found::Body(body) => {
                     size_bytes += body.bytes.len();
                     bodies.extend((size_bytes <= REQUEST_BYTES).then(|| body.clone()));
                 }
-                &Found::Absent(why) => absent.push(Absence {
-                    body: text.wanted,
-                    why,
-                }),
+                &Found::Absent(why, as_of) => {
+                    let body = text.wanted;
+                    absent.push(Absence { body, why });
+                    seq = seq.min(as_of);
+                }
                 Found::Missing => {}
             }
         }
         let reply = Bodies {
-            seq: reader.until(),
+            seq,
             stale: false,
             bodies,
             absent,
         };
         Some(Self(Reply::GetBodies(reply.into())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Did, EditId, PostUri, PublicKey};
+
+    use super::super::Exclusions;
+    use super::*;
+
+    /// The host gives a reason at entry 5. Entry 6 ends it, and the feed is there before the reader is answered.
+    #[test]
+    fn a_reason_for_absence_is_not_passed_off_as_of_a_later_entry() {
+        let (owner, post) = (Did::of(&PublicKey([1; 32])), EditId([1; 28]));
+        let (uri, cid) = (PostUri { owner, post }, Cid::of(b"a text"));
+        let body = BodyRef { uri, cid };
+        for why in [Absent::Replaced, Absent::Withdrawn, Absent::Withheld] {
+            let (mut texts, since) = (Texts::default(), Instant::now());
+            let tolerance = Duration::ZERO;
+            let listed = [texts.list(body, ())];
+            let said = Bodies {
+                seq: 5,
+                stale: false,
+                bodies: Vec::new(),
+                absent: vec![Absence { body, why }],
+            };
+            let reply = Cleared(Reply::GetBodies(said.clone().into()));
+            texts.hear(&[body], |()| true, since, Some(&reply));
+            if why == Absent::Replaced {
+                // A second reader asks, and the entry is the revision that makes this version.
+                texts.list(body, ());
+                texts.withdraw(|it| *it == Withdrawal::Post(post));
+            }
+            let reader = Exclusions::new(6, true, None).admit(6, None).ok().unwrap();
+            let reply = Cleared::of_texts(&listed, Need { since, tolerance }, reader);
+            assert_eq!(*reply.unwrap(), Reply::GetBodies(said.into()));
+        }
     }
 }

@@ -436,6 +436,46 @@ async fn a_restarted_node_gives_out_no_body_until_it_has_caught_up() {
 }
 
 #[tokio::test]
+async fn a_node_that_lags_does_not_call_the_current_version_replaced() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (first, run) = post(&owner, group);
+    let posted = client.save(&[attach(run, TEXT, false)]).await[0];
+    cluster.until_checkpoint(3, group, posted).await;
+    cluster.kill(3);
+    let (post, content) = (first.uri.post, Content::of(REVISED));
+    let revise = Action::Revise {
+        post,
+        replaces: post,
+        content,
+    };
+    let run = attach(owner.edit(group.id, revise).1, REVISED, false);
+    client.save(&[run]).await;
+    cluster.kill(1);
+    cluster.kill(2);
+
+    cluster.start_node(3);
+    let credentials = RelayCredentials::issue(&cluster.folder.path().join("authority"));
+    let operator = Member {
+        device: credentials.unwrap().device(),
+    };
+    let (uri, cid) = (first.uri, content.cid);
+    let get = GetBodies {
+        group: group.id,
+        refs: vec![first, BodyRef { uri, cid }],
+        hidden: false,
+    };
+    let mut asker = cluster.connect(3).await;
+    let ask = async || asker.call(get.clone(), Some(&operator)).await.ok();
+    let reply = eventually("the node answers", ask).await;
+    assert!(reply.stale && reply.absent.is_empty(), "{reply:?}");
+
+    cluster.start_node(1);
+    let ask = async || Some(call(&cluster, 3, get.clone()).await).filter(|it| !it.stale);
+    let absent = eventually("it has caught up", ask).await.absent;
+    assert!(absent.iter().map(|it| it.body).eq([first]));
+}
+
+#[tokio::test]
 async fn a_feed_that_opens_without_a_majority_sends_no_body_until_it_has_one() {
     let (mut cluster, mut client, owner, group) = setting().await;
     let (reference, run) = post(&owner, group);
