@@ -68,7 +68,9 @@ impl<'a> Gathering<'a> {
     ) -> Option<Box<Conditions>> {
         let device = sealer.or(self.held);
         // An author who keeps a text back, as after a disaster, does not mean the edit to wait for it.
-        self.conditions.textless = device.is_some() && edits.clone().any(is_bare_revision);
+        let places = (0..=u8::MAX).zip(edits.clone());
+        let bare = places.filter(|(_, it)| device.is_some() && is_bare_revision(it));
+        self.conditions.textless = bare.map(|it| it.0).collect();
         if self.conditions.is_empty() {
             return None;
         }

@@ -21,9 +21,9 @@ pub struct Conditions {
     /// that edit has [failed to shut out](crate::rules::Exclusion) a reader who is still in.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub guards: Vec<Condition>,
-    /// Whether the run's revisions may be saved without their texts. It counts only if it is signed.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub textless: bool,
+    /// The places of the revisions that may be saved without their texts. They count only if they are signed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub textless: Vec<u8>,
     /// The places of the revisions that wait for their texts. The node that proposes the run says this,
     /// whatever the sender has said, so it is not signed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -45,13 +45,14 @@ pub struct Condition {
 impl Conditions {
     /// Whether their sender asks for nothing.
     pub fn is_empty(&self) -> bool {
-        self.behind.is_empty() && self.guards.is_empty() && !self.textless
+        self.behind.is_empty() && self.guards.is_empty() && self.textless.is_empty()
     }
 
     /// About how much memory they take.
     pub fn size_bytes(&self) -> usize {
         let by_bytes = self.by.as_deref().map_or(0, size_of_val);
-        size_of_val(&self.behind[..]) + size_of_val(&self.guards[..]) + self.bare.len() + by_bytes
+        let places = self.textless.len() + self.bare.len();
+        size_of_val(&self.behind[..]) + size_of_val(&self.guards[..]) + places + by_bytes
     }
 
     /// Makes them the word of `device`, for the run of these edits.
@@ -83,7 +84,7 @@ impl Conditions {
                 rows.extend(it.id.0);
             }
         }
-        rows.extend(self.textless.then_some(2));
+        rows.extend(self.textless.iter().flat_map(|place| [2, *place]));
         Hash::of(&[b"hearth.conditions.1\0", &run_message(edits).0, &rows])
     }
 
@@ -97,7 +98,9 @@ impl Conditions {
             list.is_sorted_by_key(|it| it.edit)
                 && (list.last()).is_none_or(|it| usize::from(it.edit) < edits)
         };
-        match fits(behind) && fits(guards) {
+        let are_places = self.textless.is_sorted_by(|a, b| a < b)
+            && (self.textless.last()).is_none_or(|it| usize::from(*it) < edits);
+        match fits(behind) && fits(guards) && are_places {
             true => Ok(()),
             false => Err(Invalid::Shape(
                 "conditions name places in their run, in order",

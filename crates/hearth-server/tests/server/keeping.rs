@@ -424,7 +424,7 @@ async fn a_post_keeps_some_text_while_that_of_its_revision_is_pending() {
     };
     let [bare, doomed] = [post, later].map(|it| owner.edit(group.id, revise(it)).1);
     let mut unsigned = bare.clone();
-    unsigned.conditions.get_or_insert_default().textless = true;
+    unsigned.conditions.get_or_insert_default().textless = vec![0];
     let damaged = attach(bare.clone(), b"another text", false);
     let flagged = attach(bare.clone(), b"corrected", true);
     for run in [bare.clone(), unsigned, damaged, flagged, doomed.clone()] {
@@ -449,4 +449,33 @@ async fn a_post_keeps_some_text_while_that_of_its_revision_is_pending() {
     ));
     client.save(&[attach(bare, b"corrected", false)]).await;
     until_copies(&cluster, TEXT, 0).await;
+}
+
+#[tokio::test]
+async fn a_waiver_for_one_revision_covers_no_other_of_its_run() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (first, _) = client.post(&owner, group, b"replaced").await;
+    let (second, _) = client.post(&owner, group, TEXT).await;
+    let revise = |post| Action::Revise {
+        post,
+        replaces: post,
+        content: Content::of(b"corrected"),
+    };
+    let (edits, mut run) = owner.run(Some(group.id), [first, second].map(revise));
+    let conditions = run.conditions.get_or_insert_default();
+    conditions.textless = vec![0];
+    conditions.sign(&owner.device, edits.iter());
+    let answers = eventually("the first is saved", async || {
+        match client.submit(std::slice::from_ref(&run)).await.pop()? {
+            Outcome::Answers(all) if all[0].verdict().is_some() => Some(all),
+            _ => None,
+        }
+    });
+    assert!(matches!(answers.await[1], Answer::Retry(it) if it.why == Wait::Waiting));
+    until_copies(&cluster, b"replaced", 0).await;
+    until_copies(&cluster, TEXT, 3).await;
+
+    run.conditions.as_mut().unwrap().textless.push(1);
+    let outcome = client.submit(&[run]).await.pop().unwrap();
+    assert!(!matches!(outcome, Outcome::Answers(all) if all[1].verdict().is_some()));
 }

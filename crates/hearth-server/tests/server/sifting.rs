@@ -119,7 +119,7 @@ impl Scene {
     async fn withdraw(&self, node: usize) -> u64 {
         let (edits, mut run) = (self.owner).run(Some(self.group.id), self.withdrawals.clone());
         let conditions = run.conditions.get_or_insert_default();
-        conditions.textless = true;
+        conditions.textless = Vec::from_iter(0..edits.len() as u8);
         conditions.sign(&self.owner.device, edits.iter());
         self.cluster.connect(node).await.save(&[run]).await[2]
     }
