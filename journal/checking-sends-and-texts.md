@@ -51,7 +51,7 @@ No copy stayed. The manual promises about a second for an erasure. We did not pl
 
 ## What is left
 
-Both were found by reading, and neither has been reproduced.
+Both were found by reading. Both have since been fixed: [the first](bugs/waiver-covered-whole-run.md) and [the second](bugs/sync-failed-unnoticed.md).
 
 - **`textless` covers a whole run.** The client signs it if any revision in the run is bare or `uncached`, and does not split runs by that. A dishonest carrier could then leave out the text of another revision in that run, whose post is blank until its author is back. The fix is to end a run where its revisions begin to differ in this.
 - **A failed sync can go unnoticed for one round.** A file whose tail could not be overwritten is trimmed again later, with a sync of its own. If that sync is told of a failure while `Shelf::persist` syncs the same file, the file is marked as in doubt, but no loss is counted and `persist` succeeds.

@@ -1,8 +1,11 @@
-# A hung disk of texts once kept an attachment from being erased
+# A hung disk of texts stopped its node's log, and so kept an attachment from being erased
 
-`a_hung_disk_of_texts_stops_no_erasure_of_attachments` failed once in three runs of the whole suite, at b95553be. While the folder of texts hung on one node, that node did not erase a purged or retracted file within the test's wait. We do not know which of the four posts it was, and the node's folder was not kept.
-
-**The cause is unknown, and the test is unchanged.** It then passed 120 times of 120, with 24 at once. With 60 at once the machine ran out of threads, which showed nothing.
-
-Two recent changes are suspects: shelves are now [synced less often](../cost-of-an-edit.md), so a sync is more likely to be under way when the disk hangs, and a replica can [rewind](../beat.md). We read the locks of `shelved.rs` and `purge.rs`, and found no wait of the files' erasure on the texts' disk.
-The next step is to take the node's stacks when the wait has lasted 30 s.
+- **How it showed.** `a_hung_disk_of_texts_stops_no_erasure_of_attachments` failed once in three runs of the whole suite, and then passed 120 times of 120.
+- **Cause.** Before each checkpoint, the one thread that stores checkpoints synced the erasures of both caches. It hung there. A replica applies nothing past a second checkpoint while the first is unfinished, so within eight seconds the node stood still, in every shard and in the catalog.
+  It then heard of no purge. Retractions still came by way of `stalled.rs`, which read each post's text first, and hung too. The test passed whenever it was over before the second checkpoint.
+- **Wrong guesses.** A lock between the two caches, a sync of the shelves that was under way, and a rewind. We had read only the locks of `bodies/`. The node's log showed no rewind.
+- **Fix.** A checkpoint waits for no cache. The wait was older than the marks, which are stored only after the erasures are synced, so a start sweeps again whatever a crash has undone.
+  Each cache syncs its erasures every four seconds in a loop of its own. `stalled.rs` reads no text of a withdrawn post.
+- **What the stall had done by accident.** It kept readers from tying up threads on that disk, and told the operator. Now a node whose loop has hung for 20 s gives out no body, and `cluster status` names it. It no longer passes on the shards that it leads, since the other disks are enough for a write.
+- **Not chosen.** Letting the checkpoint wait without holding the thread, as on a full disk. That frees the catalog, but a hung disk of attachments would still stop every group on the node.
+- **Tests.** `a_hung_disk_of_texts_holds_up_no_checkpoint_and_so_no_later_erasure` waits for a checkpoint after each erasure, and failed as the chance failure had. `nor_does_a_hung_disk_of_attachments` failed only for want of the warning. The old test is unchanged.

@@ -1,6 +1,6 @@
-# A replica that misses an uncached revision keeps the files that it replaced
+# A replica that missed an uncached revision kept the files that it replaced
 
-This bug is open. It is the cost that [an earlier fix](revision-loses-confirmed-files.md) accepted.
+It was the cost that [an earlier fix](revision-loses-confirmed-files.md) accepted.
 
 - **Found by** the checker's `erasure`, in [seed 710604](../checking-the-beat.md#what-was-found). The cause below comes from reading the code, and the run was not repeated.
 - **How it showed.** Two minutes after a revision, one replica still had the post's old file. It had restarted three seconds before the revision. No reader was given the file.
@@ -9,17 +9,17 @@ This bug is open. It is the cost that [an earlier fix](revision-loses-confirmed-
   An `uncached` text never reaches a disk, and leaves memory after six seconds. From then on no replica knows what it pinned. Mending also drops an `uncached` text that it is lent.
   By the same code, every replica keeps the old files if an `uncached` revision pins other ones, unless its record forbids caching.
 
-## Why it is not fixed
+## The fix
 
-A peer cannot be asked which parts it has kept. It may lack one because it has evicted it, lost it or never had it, and then this replica may hold the only copy.
-`WhatIsOutdated` does tell a stalled replica which parts are pinned, but only from a cached record, and there is none here.
+A replica that sees an `uncached` revision's text keeps the list of the parts that it pins, with its marks (`bodies/pins.rs`). A sweep goes by that list when it has no record.
+A replica that finds no text for a revision of a post with files asks the others for the list. A list counts only for the edit that it was made from, and with no list the files stay.
 
-## The fix to try
+| Not chosen | Why |
+|---|---|
+| Ask a peer which parts it has kept. | It may lack one because it has evicted it, lost it or never had it, and then this replica may hold the only copy. |
+| Put the number of pinned parts into the signed revision. | That changes the edit's format, and does not say which parts. |
+| Keep the list on the shelf of parts, where it would be overwritten. | Eviction, sifting and the counts would all have to know of it. The marks' file is replaced and not overwritten, so a part's hash can stay in a free block, as a text's stays in the log. |
 
-1. When a replica holds an `uncached` text that matches its post's current version, let it store the list of parts that the text pins, under that version's entry. The list holds none of the text.
-2. Let `outdated_in` answer from that list, and let a sweep ask so when it finds parts but no current record. It erases only if the answer is for the version that its own state has, under the lock that `erase_outdated` in `bodies/compare.rs` takes.
+The list is stored every 30 seconds and at a clean stop. It is lost only if every replica that saw the text crashes before that, or is rebuilt from a snapshot.
 
-With no answer the files stay, as now. Putting the number of pinned parts into the signed revision would need no peer, but changes the edit's format.
-
-The test should stop one replica, revise a post with a file by an `uncached` text, wait until that has left the others' memory, and start the replica.
-The file must go if the text pins nothing. It must stay if the text pins it again, even when no other replica has it.
+The tests are `a_replica_that_misses_an_uncached_revision_keeps_only_the_files_that_it_pins` and `an_uncached_revision_that_pins_other_files_has_the_old_ones_erased`.

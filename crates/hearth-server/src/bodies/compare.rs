@@ -31,7 +31,9 @@ pub(super) struct Standing {
 pub(super) struct Findings {
     /// The posts that the entries touch.
     pub(super) posts: Vec<EditId>,
-    /// The entries that made their versions.
+    /// The entry that made each one's current version, unless it is withdrawn.
+    current: Vec<Option<Seq>>,
+    /// The entries that made all their versions.
     versions: Vec<Seq>,
     /// The bodies that should be here and are not, each with its version's entry.
     pub(super) lacking: Vec<(Seq, Shown)>,
@@ -68,8 +70,11 @@ impl Standing {
         let unpinned = match (&record, current) {
             (Some(record), _) => parts::unpinned(&ward.parts, &post, &Record::parts_of(record)),
             (None, None) => parts::unpinned(&ward.parts, &post, &[]),
-            // The missing record may pin any of them.
-            (None, Some(_)) => Vec::new(),
+            (None, Some(current)) => {
+                // Without a list, the missing record may pin any of them.
+                let pinned = ward.marks.lock().pins.of(&current);
+                pinned.map_or(Vec::new(), |it| parts::unpinned(&ward.parts, &post, &it))
+            }
         };
         let lacking = match current.zip(record) {
             None => Vec::from_iter(current),
@@ -124,6 +129,9 @@ impl Bodies {
         let mut found = Findings::default();
         self.compare_readable(ward, group, seqs, &mut found);
         let mut marks = ward.marks_in(round)?;
+        for (post, current) in found.posts.iter().zip(&found.current) {
+            marks.pins.outdate(post, *current);
+        }
         let mark = marks.of(group);
         for seq in &found.versions {
             mark.holes.remove(*seq);
@@ -150,6 +158,7 @@ impl Bodies {
         for (seq, standing) in posts {
             let (wrapper, difference) = (&standing.post.wrapper, standing.difference(ward));
             found.posts.push(wrapper.id);
+            found.current.push(standing.kept.map(|it| it.0));
             let has_outdated = difference.wrong.is_some() || !difference.unpinned.is_empty();
             if has_outdated && self.erase_outdated(ward, group, wrapper.id).is_none() {
                 found.put_off.push(seq);

@@ -10,6 +10,7 @@ use parking_lot::MutexGuard;
 
 use super::marks::GroupMark;
 use super::parcels::Kind;
+use super::pins::Pins;
 use super::transit::Waiting;
 use super::ward::Ward;
 use super::{Bodies, Origin, Shown, parts};
@@ -42,6 +43,7 @@ impl Bodies {
                 // The sweeper may find the state level just before its last command is followed.
                 let is_level = marks.is_level && !is_cached_revision(ward, entry);
                 erase_outdated(ward, mark, entry, is_level, &transit);
+                note_pins(&mut marks.pins, entry, &transit);
                 let Some((post, _)) = entry.content() else {
                     continue;
                 };
@@ -145,6 +147,18 @@ fn is_cached_revision(ward: &Ward, entry: &Entry) -> bool {
         return false;
     };
     ward.records.holding_of(&revised.post).and_then(|it| it.1) >= Some(entry.seq)
+}
+
+/// Keeps the list of an uncached revision's files, until the post is revised again or retracted.
+fn note_pins(pins: &mut Pins, entry: &Entry, transit: &Waiting) {
+    if let Effect::Retract { post, at: Some(_) } = &entry.effect {
+        pins.outdate(post, None);
+    } else if let Some((post, content)) = entry.content().filter(|it| it.0 != entry.id) {
+        match transit.uncached_pins(&entry.id, content) {
+            Some(pinned) => pins.add(post, (entry.seq, entry.id), pinned),
+            None => pins.outdate(&post, Some(entry.seq)),
+        }
+    }
 }
 
 /// Erases what `entry` has outdated for certain, and leaves the rest to a sweep. Unless the state

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use hearth_core::{EditId, GroupId, Seq};
 use serde::{Deserialize, Serialize};
 
+use super::pins::Pins;
 use super::reshown::HoleOwners;
 
 /// A fellow that misses more gains than this asks about all its holes again.
@@ -49,6 +50,7 @@ pub(super) struct Marks {
     pub(super) asks_owners_since: Option<tokio::time::Instant>,
     pub(super) hole_owners: BTreeMap<GroupId, HoleOwners>,
     pub(super) gains: Gains,
+    pub(super) pins: Pins,
 }
 
 /// One group's mark.

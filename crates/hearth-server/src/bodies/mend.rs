@@ -369,6 +369,12 @@ impl Mender {
         }
         let left = HashSet::from_iter(borrow.wanted.iter().map(|it| it.reference));
         lacking.retain(|(_, shown)| left.contains(&shown.reference));
+        for node in Vec::from_iter(self.present.keys().copied()) {
+            let asked = (self.bodies).borrow_pins(node, (&self.ward, origin.group), &lacking);
+            if asked.await.is_none() {
+                self.present.remove(&node);
+            }
+        }
         if self.ward.marks_in(round)?.asks_owners_since.is_some() {
             self.ask_owners(origin, borrow.wanted).await;
         } else {

@@ -8,7 +8,7 @@
 //! | If too few have said so, they are asked before the sender hears "saved", and given what they lack. | [`synced`], [`handover`] |
 //! | The shelves are synced, the journal lets go, and the marks are stored. | [`shelved`], [`ward`] |
 //! | Entries that the cache has not followed are read from the log and compared with it. | [`sweep`], [`compare`] |
-//! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`] |
+//! | What is missing is borrowed from the other replicas. | [`mend`], [`lending`], [`pins`] |
 //! | A reader's miss is sought from its owner, whose offer goes to every replica. | [`fetch`], [`share`] |
 //!
 //! A shard's go when an [`epoch`] may have lost its entries, and all when the node is [`leaving`].
@@ -42,6 +42,7 @@ mod needless;
 mod owners;
 mod parcels;
 mod parts;
+mod pins;
 mod purge;
 mod receipts;
 mod report;
@@ -120,6 +121,7 @@ pub(crate) struct Bodies {
     transit: Transit,
     wards: RwLock<BTreeMap<ShardId, Arc<Ward>>>,
     unwritten: tending::Unwritten,
+    secured: tending::Secured,
     borrowing: Semaphore,
     /// Each hand-over has a receiver of this while it lasts.
     handing_over: watch::Sender<()>,
@@ -173,6 +175,7 @@ impl Bodies {
             receipts: Arc::default(),
             wards: RwLock::default(),
             unwritten: Default::default(),
+            secured: Default::default(),
             borrowing: Semaphore::new(BORROWS),
             handing_over: Default::default(),
             copy_on_write: report::copy_on_write(node.data_path()),
@@ -225,6 +228,7 @@ impl Bodies {
         self.serve(Self::vet);
         self.serve(|this, IsPurged| this.is_purged());
         self.serve(|this, ask| ready(this.list_evicted(ask)));
+        self.serve(|this, ask| ready(this.list_pins(ask)));
         self.serve(|this, ask| ready(this.news(ask)));
         detour::serve(self.node.peers());
     }
@@ -358,10 +362,6 @@ impl Observer for Bodies {
             ward.to_sweep.notify_one();
         }
         self.caught_up.add(shard);
-    }
-
-    fn before_flush(&self, shard: ShardId) -> io::Result<()> {
-        (self.shelves(shard)?.iter()).try_for_each(|shelf| shelf.secure())
     }
 
     fn before_replace(&self, shard: ShardId) -> io::Result<()> {

@@ -3,8 +3,8 @@
 //! They do not travel with the edit. The first call for one fetches it from its owner, as any
 //! missing body is fetched. They have a cache of their own, so that files never push out texts.
 //!
-//! Safety: a part is erased only if its post is withdrawn, or the current record is at hand and does not
-//! pin it. While that record is missing the parts stay, and no reader is given them, since a part is
+//! Safety: a part is erased only if its post is withdrawn, or the current record or its list of
+//! [pins](super::pins) is at hand and does not pin it. While both are missing the parts stay, and no reader is given them, since a part is
 //! found only through the record.
 
 use hearth_core::{Content, EditId, limits};

@@ -79,7 +79,8 @@ impl Bodies {
         Erasing {
             copy_on_write: self.copy_on_write.map(Into::into),
             unerased_files: self.usage().iter().map(|it| it.unerased_files).sum::<u64>()
-                + u64::from(self.journal.is_stuck()),
+                + u64::from(self.journal.is_stuck())
+                + self.secured.hung() as u64,
             is_stuck: self.is_erasure_stuck(),
         }
     }

@@ -176,9 +176,8 @@ impl Bodies {
         } in news
         {
             for (post, kept) in posts {
-                let record = records.get(&post);
-                let record =
-                    record.filter(|held| kept.as_ref().is_some_and(|it| it.0.matches(held)));
+                let record = (kept.as_ref())
+                    .and_then(|(shown, _)| records.get(&post).filter(|it| shown.matches(it)));
                 let pinned = match kept {
                     Some((_, pinned)) => pinned.or(record.as_deref().map(Record::parts_of)),
                     None => Some(Vec::new()),
@@ -237,10 +236,11 @@ impl Bodies {
         let touched = |entry| touched(entry).filter(|post| *post != entry.id);
         let posts = Vec::from_iter(log.entries().iter().filter_map(touched));
         let kept = self.door(shard, group).ok()?.kept(&posts)?;
-        let [records, _] = self.shelves(shard).ok()?;
+        let ward = self.ward(shard)?;
         let with_parts = |post: EditId, shown: Shown| {
-            let record = records.get(&post).filter(|it| shown.matches(it));
-            (shown, record.as_deref().map(Record::parts_of))
+            let record = ward.records.get(&post).filter(|it| shown.matches(it));
+            let pinned = record.as_deref().map(Record::parts_of);
+            (shown, pinned.or_else(|| ward.marks.lock().pins.of(&shown)))
         };
         // A post that was only hidden for a while has lost nothing.
         let posts = (posts.into_iter().zip(kept))

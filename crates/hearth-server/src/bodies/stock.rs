@@ -55,7 +55,10 @@ impl Bodies {
 
 impl Stock for OfShard<'_> {
     fn is_caught_up(&self) -> bool {
-        self.bodies.is_caught_up(self.shard) && self.bodies.is_in(self.epoch)
+        self.bodies.is_caught_up(self.shard)
+            && self.bodies.is_in(self.epoch)
+            // Each read of such a disk would tie up a thread.
+            && self.bodies.secured.hung() == 0
     }
 
     fn is_clean_from(&self, seq: Seq) -> bool {

@@ -2,6 +2,9 @@
 //!
 //! Texts and attachments may be on different disks. Each cache has a loop of its own, so that one disk
 //! that hangs stops no write or erasure on the other.
+//!
+//! Safety: neither applying nor a checkpoint waits for these disks, or the log would stop, and every erasure with it.
+//! An erasure that a crash undoes is past the stored [marks](super::ward), so the next start sweeps it again.
 
 use std::io;
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hearth_store::bodies::BodyCache;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -23,6 +27,22 @@ const WAKE_BYTES: usize = 4 << 20;
 const SCRUB_BYTES: usize = 4 << 20;
 const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 const SCRUB_REST: Duration = Duration::from_secs(20);
+/// How often erasures are synced.
+const SECURE_PERIOD: Duration = Duration::from_secs(4);
+/// A disk hangs if it takes this long over one shelf's.
+const HANG: Duration = Duration::from_secs(20);
+
+/// For the records and for the parts: since when one shelf's erasures are being synced.
+#[derive(Default)]
+pub(super) struct Secured([Mutex<Option<Instant>>; 2]);
+
+impl Secured {
+    /// How many of the two caches are on a disk that hangs.
+    pub(super) fn hung(&self) -> usize {
+        let hangs = |it: &&Mutex<Option<Instant>>| it.lock().is_some_and(|at| at.elapsed() > HANG);
+        self.0.iter().filter(hangs).count()
+    }
+}
 
 /// Counts what is put on the shelves.
 #[derive(Default)]
@@ -50,6 +70,8 @@ impl Bodies {
             Ok(TEND_PERIOD)
         });
         self.repeat(|this| this.tend(&this.parts));
+        self.repeat(|this| this.sync_erasures(false));
+        self.repeat(|this| this.sync_erasures(true));
         self.repeat(|this| this.erase_purged(false).map(|()| TEND_PERIOD));
         self.repeat(|this| this.erase_purged(true).map(|()| TEND_PERIOD));
         self.repeat(|this| {
@@ -93,6 +115,19 @@ impl Bodies {
                 }
             }
         });
+    }
+
+    /// Syncs the erasures of the records, or else of the parts.
+    #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
+    fn sync_erasures(&self, has_parts: bool) -> io::Result<Duration> {
+        let number = usize::from(has_parts);
+        for ward in self.wards() {
+            *self.secured.0[number].lock() = Some(Instant::now());
+            let secured = ward.shelves()[number].secure();
+            *self.secured.0[number].lock() = None;
+            secured?;
+        }
+        Ok(SECURE_PERIOD)
     }
 
     fn tend(&self, cache: &BodyCache) -> io::Result<Duration> {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_client::count;
-use hearth_core::{Blob, EditId, GroupId, Record, Seq};
+use hearth_core::{Blob, Content, EditId, GroupId, Record, Seq};
 use hearth_replica::ShardId;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -254,6 +254,15 @@ impl Waiting {
             Kind::WithParts => true,
             // A carrier can set that flag.
             Kind::Uncached => !Record::parts_of(&held.body).is_empty(),
+        })
+    }
+
+    /// The parts that may stay cached for an edit, if its text is here and will not be cached itself.
+    pub(super) fn uncached_pins(&self, edit: &EditId, content: Content) -> Option<Vec<Content>> {
+        let held = self.by_edit.get(edit).filter(|it| !it.kind.is_cached())?;
+        content.matches(&held.body).then(|| match held.kind {
+            Kind::Uncacheable => Vec::new(),
+            _ => Record::parts_of(&held.body),
         })
     }
 

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use super::Bodies;
 use super::marks::{GroupMark, Marks};
 use super::mend::Mended;
+use super::pins::Pins;
 
 /// How often the marks are stored. A start sweeps the entries of this long again.
 const STORE_PERIOD: Duration = Duration::from_secs(30);
@@ -64,6 +65,8 @@ struct Stored {
     extents: [Extent; 2],
     /// Absent up to format 6.
     placed_at: Option<u64>,
+    /// Absent up to format 7.
+    pins: Pins,
 }
 
 impl Ward {
@@ -78,7 +81,7 @@ impl Ward {
         let mut marks = Marks::default();
         match stored.clone() {
             Some(it) => {
-                marks.placed_at = it.placed_at;
+                (marks.placed_at, marks.pins) = (it.placed_at, it.pins);
                 (marks.groups, marks.is_filled, marks.is_sifted) = (it.groups, it.is_filled, true)
             }
             None => {
@@ -163,6 +166,7 @@ impl Ward {
             is_filled: marks.is_filled,
             extents: self.shelves().map(|shelf| shelf.extent()),
             placed_at: marks.placed_at,
+            pins: marks.pins.clone(),
         };
         drop(marks);
         for (shelf, losses) in self.shelves().into_iter().zip(losses) {
@@ -203,8 +207,8 @@ fn read(disk: &dyn Disk, name: &str) -> Option<Stored> {
     file.read_at(0, &mut bytes).ok()?;
     let (bytes, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(bytes).to_le_bytes() == *checksum).then_some(())?;
-    // The zero stands for a last field that is absent, and is otherwise left unread.
-    postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+    // The zeros stand for the last fields if they are absent, and are otherwise left unread.
+    postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()
 }
 
 fn remove(disk: &dyn Disk, shard: ShardId) -> io::Result<()> {
@@ -260,7 +264,7 @@ impl Bodies {
         self.in_turn(&ward.turns[2], move || own.store()).await
     }
 
-    /// This takes no reader's turn: it may wait for a checkpoint, and a checkpoint for it.
+    /// This takes no reader's turn: it may wait for the disk for long.
     async fn in_turn(
         &self,
         turn: &Arc<tokio::sync::Mutex<()>>,

@@ -86,7 +86,7 @@ impl<T> Deref for Cleared<T> {
 /// The bodies that a node has for one shard, whatever has become of their posts.
 pub(crate) trait Stock {
     /// Whether the replica was confirmed lately, and the cache is of the present epoch. Otherwise either may
-    /// have missed a retraction that readers have seen.
+    /// have missed a retraction that readers have seen. Nor is it while a disk of bodies hangs.
     fn is_caught_up(&self) -> bool;
     /// Whether the cache has followed every entry of the group, and holds nothing withdrawn of those from `seq` on.
     fn is_clean_from(&self, seq: Seq) -> bool;

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hearth_core::wire::Submission;
-use hearth_core::{Action, Content, EditId};
+use hearth_core::wire::call::BodyRef;
+use hearth_core::{Action, Attachment, Blob, Content, EditId, PostUri, Record, Salt};
 use tokio::time::{sleep, timeout};
 
 use crate::bodies::{FILE, TEXT, attach, body, offer, post, post_with_file, until_copies};
@@ -185,7 +186,7 @@ fn revision(owner: &Member, group: Group, post: EditId, text: &[u8]) -> Submissi
     };
     let (edit, mut run) = owner.edit(group.id, revise);
     let conditions = run.conditions.get_or_insert_default();
-    conditions.textless = true;
+    conditions.textless = vec![0];
     conditions.sign(&owner.device, [&edit].into_iter());
     run
 }
@@ -237,6 +238,58 @@ async fn a_revision_whose_text_drops_the_file_has_it_erased_though_that_text_is_
     for run in [bare.clone(), attach(bare, TEXT, false)] {
         cluster.connect(1).await.save(&[run]).await;
     }
+    until_copies(&cluster, FILE, 0).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_misses_an_uncached_revision_keeps_only_the_files_that_it_pins() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (post, same) = post_with_file(&cluster, &mut client, &owner, group).await;
+    let mut client = cluster.connect(1).await;
+    let mut replaces = post;
+    for (text, copies) in [(&same[..], 3), (TEXT, 0)] {
+        cluster.stop(3);
+        let content = Content::of(text);
+        let revise = Action::Revise {
+            post,
+            replaces,
+            content,
+        };
+        let (edit, mut run) = owner.edit(group.id, revise);
+        let conditions = run.conditions.get_or_insert_default();
+        conditions.textless = vec![0];
+        conditions.sign(&owner.device, [&edit].into_iter());
+        let seq = client.save(&[attach(run, text, true)]).await[0];
+        replaces = edit;
+        let owner = owner.device.author;
+        let (uri, cid) = (PostUri { owner, post }, content.cid);
+        for node in [1, 2] {
+            let given = async || body(&cluster, node, group, seq, BodyRef { uri, cid }).await;
+            let is_gone = async || given().await.is_none().then_some(());
+            eventually("the text has left the node's memory", is_gone).await;
+            // The list outlasts a restart.
+            cluster.stop(node);
+            cluster.start_node(node);
+        }
+        cluster.start_node(3);
+        cluster.ready().await;
+        cluster.until_at_rest(3).await;
+        until_copies(&cluster, FILE, copies).await;
+        client = cluster.connect(1).await;
+    }
+}
+
+#[tokio::test]
+async fn an_uncached_revision_that_pins_other_files_has_the_old_ones_erased() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (post, _) = post_with_file(&cluster, &mut client, &owner, group).await;
+    let (attachment, _) = Attachment::cut("map".into(), "text/plain".into(), b"another file");
+    let record = Blob::of(&Record {
+        attachments: vec![attachment],
+        ..Record::post(String::new(), Salt([2; 16]))
+    });
+    let run = attach(revision(&owner, group, post, &record), &record, true);
+    cluster.connect(1).await.save(&[run]).await;
     until_copies(&cluster, FILE, 0).await;
 }
 

@@ -229,3 +229,50 @@ fn erases_beside_a_hung_disk(folder: &str, kind: &str) {
     std::fs::remove_file(mark).unwrap();
     dev.until_erased("node-3", "of regret");
 }
+
+#[test]
+fn a_hung_disk_of_texts_holds_up_no_checkpoint_and_so_no_later_erasure() {
+    erases_after_checkpoints("bodies", "file");
+}
+
+#[test]
+fn nor_does_a_hung_disk_of_attachments() {
+    erases_after_checkpoints("bodies/parts", "text");
+}
+
+/// The same when the disk has hung for some checkpoints, of the group's shard and of the catalog.
+fn erases_after_checkpoints(folder: &str, kind: &str) {
+    let mut dev = Dev::start();
+    dev.kill("node-3");
+    dev.preload("node-3", include_str!("hung_disk.c"), "-DMARK=\"hung\"");
+    dev.restart("node-3");
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    let file = dev.dir().join("notes.txt");
+    let posts = Vec::from_iter((0..8).map(|number| {
+        let [text, notes] = ["text", "file"].map(|it| format!("the {it} of regret {number}"));
+        std::fs::write(&file, &notes).unwrap();
+        let file = file.to_str().unwrap();
+        let uri = (a.ok(&["post", group, "general", &text, "--attach", file])).text("uri");
+        [text, notes].iter().for_each(|it| until_cached(&dev, it));
+        uri
+    }));
+    let mark = (dev.process("node-3").dir).join(format!("data/{folder}/hung"));
+    std::fs::write(&mark, "").unwrap();
+    for (number, post) in posts.iter().enumerate() {
+        match number % 2 {
+            0 => drop(a.ok(&["retract", post])),
+            _ => dev.order("node-1", &["purge", group, post]),
+        }
+        dev.until_erased("node-3", &format!("the {kind} of regret {number}"));
+        // An audit waits for a checkpoint that covers all that is saved.
+        a.fresh(&["audit", group]);
+    }
+    eventually("the operator is told", || {
+        let said = dev.operate("node-1", &["status"]);
+        (said.out + &said.err).contains("cannot overwrite")
+    });
+    a.post(group, "the other two disks are enough");
+    std::fs::remove_file(mark).unwrap();
+    dev.until_erased("node-3", "of regret");
+}

@@ -90,7 +90,7 @@ impl Shelf {
         for number in self.numbers_of(|it| !it.unwritten.is_empty()) {
             self.write_or_cut(number, &mut unsynced)?;
         }
-        // A checkpoint may be waiting, and the next call may follow at once.
+        // An erasure may be waiting, and the next call may follow at once.
         MutexGuard::unlock_fair(unsynced);
         Ok(has_read)
     }

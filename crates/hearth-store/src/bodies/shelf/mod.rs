@@ -49,7 +49,7 @@ pub struct Shelf {
     syncing: Mutex<()>,
     /// Where both are held, it is taken before `state`.
     evicted: Mutex<Evicted>,
-    /// Held while a spent file is destroyed, which no checkpoint need wait for.
+    /// Held while a spent file is destroyed, which no erasure need wait for.
     destroying: Mutex<()>,
     /// Held while bodies move out of a file. It is taken before any other.
     compacting: Mutex<()>,
@@ -358,8 +358,7 @@ impl Shelf {
         Some((owner, record.slice_ref(body)))
     }
 
-    /// Makes sure that no crash undoes an erasure so far. A shard calls this before its flush
-    /// commits, since after that a restart no longer replays the retractions.
+    /// Makes sure that no crash undoes an erasure so far.
     pub fn secure(&self) -> io::Result<()> {
         let mut unsynced = self.files.lock();
         let keys = mem::take(&mut self.state.lock().new_debts);
@@ -418,11 +417,14 @@ impl Shelf {
         }
         for (number, _, written) in behind {
             let is_ready = self.rewrite_if_in_doubt(number, &mut self.files.lock())?;
-            // Without the `files` lock, which a checkpoint needs.
+            // Without the `files` lock, which an erasure needs.
             let is_synced = is_ready && self.file(number).is_none_or(|file| file.sync().is_ok());
             // Whoever holds it may have been told of the failure, and be about to count a loss.
             let _files = self.files.lock();
             let state = &mut *self.state.lock();
+            // Or it has only put the file in doubt.
+            let is_in_doubt = state.segments.get(&number).is_some_and(|it| it.is_in_doubt);
+            let is_synced = is_synced && !is_in_doubt;
             state.losses += u64::from(!is_synced);
             state.note_sync(number, is_synced);
             if let Some(segment) = state.segments.get_mut(&number) {

@@ -287,3 +287,28 @@ fn an_erasure_that_fails_costs_no_other_body_of_its_file() {
         assert!([1, 3].iter().all(|it| shelf.get(&post(*it)).is_some()));
     }
 }
+
+#[test]
+fn a_sync_fails_if_another_of_the_same_file_was_told_of_the_failure() {
+    let disk = MemoryDisk::default();
+    let (worn, cache, shelf) = open_worn(&disk);
+    shelf.store(label(), &post(1), b"not yet synced");
+    cache.tend().unwrap();
+    worn.unwritable.store(0, Relaxed);
+    shelf.store(label(), &post(2), b"is written in part");
+    let file = disk.open("0/0").unwrap();
+    file.write_at(file.size_bytes().unwrap(), b"a part")
+        .unwrap();
+    cache.tend().unwrap();
+    worn.unwritable.store(NO_PAGE, Relaxed);
+
+    let (cache, unsyncable) = (Arc::new(cache), worn.unsyncable.clone());
+    let tender = cache.clone();
+    *worn.before_next_sync.lock() = Some(Box::new(move || {
+        *unsyncable.lock() = file.fingerprint().ok();
+        (0..16).for_each(|_| _ = tender.tend().unwrap());
+        *unsyncable.lock() = None;
+    }));
+    assert!(!shelf.sync().unwrap());
+    assert!(shelf.sync().unwrap() && shelf.holding(&post(1)) == Holding::Synced);
+}
