@@ -109,12 +109,17 @@ impl Scheduler {
         if self.is_in_credit(Class::Backlog) {
             return Grant::All;
         }
-        let now = self.filled.0;
-        self.held_back.get_or_insert((now, now)).1 = now;
+        self.note_held_back();
         match self.is_in_credit(Class::Prompt) {
             true => Grant::Prompt,
             false => Grant::Nothing,
         }
+    }
+
+    /// Backlog waits, for credit or for room among the edits that are on their way.
+    pub fn note_held_back(&mut self) {
+        let now = self.filled.0;
+        self.held_back.get_or_insert((now, now)).1 = now;
     }
 
     /// Counts so many queued edits as let in. Prompt ones count as backlog too, and draw on their own account only once that is empty.
@@ -170,9 +175,11 @@ impl Scheduler {
         bought.min(terms.greatest).max(terms.least * aged) * room * self.cores
     }
 
+    /// How many times as large as at first the least share of backlog is.
+    ///
     /// A storm's first seconds belong to its handshakes, retractions and views. One that lasts gets ever more, or
     /// on a node whose live edits are always late it would take many minutes.
-    fn ageing(&self) -> f64 {
+    pub fn ageing(&self) -> f64 {
         let held = (self.held_back).map_or(Duration::ZERO, |(first, last)| last - first);
         let part = (held.saturating_sub(AGEING.0)).div_duration_f64(AGEING.1 - AGEING.0);
         1.0 + (AGED_SHARES - 1.0) * part.min(1.0)

@@ -26,7 +26,7 @@ use super::progress::{BUSY_SILENCE, Progress, Standing};
 use super::shipping::{Shipped, has_lapsed};
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
-use super::window::Window;
+use super::window::{Delay, Window};
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
 use crate::node::{Node, half_the_cores};
 use crate::read::Reads;
@@ -68,9 +68,14 @@ struct Batch {
 
 impl Batch {
     /// Takes its edits from its shard's room for backlog, however late it is.
-    fn take_up(&self, rooms: &mut HashMap<ShardId, usize>) {
+    ///
+    /// That room is so small that a late host would take minutes to pass a hot group's backlog through it. So a late
+    /// batch counts for as many times less as its storm has `aged`.
+    fn take_up(&self, rooms: &mut HashMap<ShardId, usize>, aged: f64, now: Instant) {
         if let Some(room) = rooms.get_mut(&self.shard) {
-            *room = room.saturating_sub(self.edits);
+            let is_late = now > self.made + HOT_SPELL;
+            let edits = self.edits as f64 / if is_late { aged } else { 1.0 };
+            *room = room.saturating_sub(edits.ceil() as usize);
         }
     }
 
@@ -130,7 +135,7 @@ impl<'a> Forwarder<'a> {
             undecided: Undecided::default(),
             announcements: Announcements::default(),
             overdue: Default::default(),
-            window: Window::new(Instant::now()),
+            window: Window::new(Tempo::of_gate(gate), Instant::now()),
             breadth: (2 * half_the_cores()).div_ceil(gates) as u32,
             delays: Delays::default(),
             openings: 0,
@@ -143,7 +148,11 @@ impl<'a> Forwarder<'a> {
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     pub(super) fn room(&mut self) -> usize {
-        self.window.room(self.node.pressure.beats() * self.breadth)
+        let aged = match self.tempo {
+            Tempo::Live => 1.0,
+            Tempo::Backlog => self.node.credit.ageing(),
+        };
+        (self.window).room(f64::from(self.node.pressure.beats() * self.breadth) * aged)
     }
 
     /// How many edits may be on their way in all.
@@ -179,7 +188,8 @@ impl<'a> Forwarder<'a> {
         let mut rooms: HashMap<_, _> = shards
             .map(|shard| (*shard, most_edits(shard).div_ceil(sharers)))
             .collect();
-        self.batches.values().for_each(|it| it.take_up(&mut rooms));
+        let aged = self.node.credit.ageing();
+        (self.batches.values()).for_each(|it| it.take_up(&mut rooms, aged, now));
         rooms
     }
 
@@ -262,8 +272,7 @@ impl<'a> Forwarder<'a> {
                 Shipped::note(&mut batch.tickets, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
-                let curable = tempo.curable(late, trip);
-                self.window.note_answer(curable, queued, now);
+                self.window.note_answer(Delay { late, trip, queued }, now);
                 if tempo == Tempo::Live {
                     self.note_late(late);
                     self.undecided.note_decided();
@@ -487,7 +496,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn overdue_backlog_still_fills_its_shard() {
+    fn overdue_backlog_still_fills_its_shard_and_less_so_once_its_storm_has_aged() {
         let shard = ShardId(1);
         let backlog = Batch {
             is_greedy: false,
@@ -500,8 +509,12 @@ mod tests {
             sent_to: None,
             opening: 0,
         };
-        let mut rooms = HashMap::from_iter([(shard, 512)]);
-        backlog.take_up(&mut rooms);
-        assert_eq!(rooms[&shard], 212);
+        let (made, later) = (backlog.made, backlog.made + 2 * OVERDUE);
+        let left = [(1.0, later), (4.0, made), (4.0, later)].map(|(aged, now)| {
+            let mut rooms = HashMap::from_iter([(shard, 512)]);
+            backlog.take_up(&mut rooms, aged, now);
+            rooms[&shard]
+        });
+        assert_eq!(left, [212, 212, 437]);
     }
 }

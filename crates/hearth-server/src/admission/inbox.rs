@@ -33,6 +33,18 @@ pub(super) struct Mail {
     pub(super) stop: bool,
     /// Whether the gate will come for tickets by itself, so that they need not wake it.
     is_gathering: bool,
+    /// Whether a live revision is among the tickets.
+    pub(super) has_revision: bool,
+    /// Whether that wakes a gate which gathers.
+    heeds_revisions: bool,
+}
+
+/// The tick for which a gate gathers its runs.
+#[derive(Clone, Copy)]
+pub(super) struct Gathering {
+    pub(super) until: Instant,
+    /// How many more times before then a revision may have the runs checked, and their texts sent.
+    pub(super) early_rounds: u8,
 }
 
 /// What a live gate passes to its backlog gate.
@@ -58,7 +70,10 @@ impl Inbox {
 
     pub(super) fn add_tickets(&self, tickets: Vec<Ticket>) {
         if !tickets.is_empty() {
-            self.change_for_tick(|mail| mail.tickets.extend(tickets));
+            self.change_for_tick(|mail| {
+                mail.has_revision |= tickets.iter().any(|it| it.revises);
+                mail.tickets.extend(tickets);
+            });
         }
     }
 
@@ -70,7 +85,7 @@ impl Inbox {
     fn change_for_tick(&self, change: impl FnOnce(&mut Mail)) {
         let mut mail = self.mail.lock();
         change(&mut mail);
-        if !mail.is_gathering {
+        if !mail.is_gathering || mail.has_revision && mail.heeds_revisions {
             drop(mail);
             self.arrived.notify_one();
         }
@@ -102,16 +117,18 @@ impl Inbox {
     /// Takes all the mail, waiting for some until `deadline`, if there is one.
     ///
     /// While the gate gathers for a `tick`, it waits until that instead, and tickets do not wake it.
-    pub(super) fn take(&self, deadline: Option<Instant>, tick: Option<Instant>) -> Mail {
+    pub(super) fn take(&self, deadline: Option<Instant>, tick: Option<Gathering>) -> Mail {
         let is_empty = |mail: &mut Mail| {
-            let has_tickets = (!mail.tickets.is_empty() || mail.is_synced) && !mail.is_gathering;
+            let has_tickets = (!mail.tickets.is_empty() || mail.is_synced) && !mail.is_gathering
+                || mail.has_revision && mail.heeds_revisions;
             let has_hints = !mail.writers.is_empty() || !mail.kept_waiting.is_empty();
             let has_answers = !mail.fates.is_empty() || !mail.released.is_empty();
             !has_tickets && !has_hints && !has_answers && !mail.rerouted && !mail.stop
         };
         let mut mail = self.mail.lock();
         mail.is_gathering = tick.is_some();
-        match tick.or(deadline) {
+        mail.heeds_revisions = tick.is_some_and(|it| it.early_rounds > 0);
+        match tick.map(|it| it.until).or(deadline) {
             Some(deadline) => drop(self.arrived.wait_while_until(&mut mail, is_empty, deadline)),
             None => self.arrived.wait_while(&mut mail, is_empty),
         }

@@ -1,21 +1,28 @@
 //! The gate for runs that a member is waiting on. It sends all that has come on each tick, and does no work for backlog.
 //!
+//! A revision is proposed only once [its text is synced](super::revising). So when one comes, the runs that wait are
+//! checked and their texts are sent at once, and it mostly makes the same tick as they do.
+//!
 //! Backlog only passes through, on its way to the [other gate](super::backlog). So it never overtakes a live run
 //! or a founding that was sent with it.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hearth_client::count;
 
 use super::Admission;
 use super::gate::{Gate, ROUND, ROUND_RUNS, Round, fill_round};
-use super::inbox::Handover;
+use super::inbox::{Gathering, Handover};
 use super::queue::Queue;
 use super::ticket::{Class, Tempo, Ticket};
 
 /// The gate goes on gathering for this many ticks after runs last overlapped.
 const GATHERING_TICKS: u32 = 8;
+/// How often revisions may have a round checked before one tick. Each such round may cost every replica a sync.
+const EARLY_ROUNDS: u8 = 2;
+/// Nearer to the tick than this, a text would be synced no sooner.
+const TOO_NEAR: Duration = Duration::from_millis(1);
 
 pub(super) struct LiveGate<'a> {
     gate: Gate<'a>,
@@ -43,8 +50,19 @@ impl<'a> LiveGate<'a> {
             if do_overlap || !self.gate.forwarder.is_idle() && self.has_work() {
                 gathering_ticks = GATHERING_TICKS;
             }
-            if tick.is_none_or(|at| at <= Instant::now()) {
-                let next_tick = self.gate.admission.node.pressure.next_tick();
+            let now = Instant::now();
+            if let Some(tick) = tick.as_mut().filter(|it| now < it.until) {
+                if mail.has_revision && tick.early_rounds > 0 && now + TOO_NEAR < tick.until {
+                    count!("rounds_checked_early");
+                    tick.early_rounds -= 1;
+                    let round = self.take_round();
+                    self.gate.prepare(round);
+                }
+            } else {
+                let next_tick = Gathering {
+                    until: self.gate.admission.node.pressure.next_tick(),
+                    early_rounds: EARLY_ROUNDS,
+                };
                 let round = self.take_round();
                 self.gate.send(round);
                 self.hand_over();

@@ -49,7 +49,11 @@ const PROMPT_PART: f64 = 0.875;
 /// It starts anew once no node has been offered backlog for this long.
 const LULL: Duration = Duration::from_secs(5);
 /// How far a group may fall behind its pace between two turns, and still make that up.
-const BURST: Duration = Duration::from_millis(40);
+const BURST: Duration = Duration::from_millis(40).saturating_add(LUMP);
+
+/// A group that has been held back is let through again only once it may have this much at once. Otherwise each of
+/// its runs would make a command.
+const LUMP: Duration = Duration::from_millis(12);
 
 /// What a run counts for. The pace is in edits of the usual size, so long texts count for more.
 pub(super) fn weight_of(edits: usize, bodies: &[AttachedBody]) -> usize {
@@ -241,7 +245,7 @@ impl Pacer {
     /// The groups that are ahead of their pace.
     pub(super) fn ahead(&self, now: Instant) -> HashMap<GroupId, Waiting> {
         let ahead = |(group, pace): (&GroupId, &mut Pace)| {
-            let waiting = pace.wait(now)?;
+            let waiting = pace.wait(now - LUMP)?;
             pace.note_offer(now);
             Some((*group, waiting))
         };

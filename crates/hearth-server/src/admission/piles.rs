@@ -24,8 +24,6 @@ const RIPE_EDITS: usize = 256;
 const RIPE_AFTER: Duration = Duration::from_millis(750);
 /// The same if it holds a retraction, moderation or a short backlog.
 const PROMPT_AFTER: Duration = Duration::from_millis(150);
-/// The same if it holds a paced group's runs, which would otherwise reach the crowd in lumps.
-const PACED_AFTER: Duration = Duration::from_millis(50);
 /// One turn in this many goes to the oldest pile, even if others have runs that cannot wait.
 const TURNS: u32 = 4;
 
@@ -51,9 +49,8 @@ struct Pile {
 
 impl Pile {
     fn is_ripe(&self, storm: Option<Instant>) -> bool {
-        let wait = match self.is_paced {
-            true => PACED_AFTER,
-            false if self.queue.has_prompt(|_| true) => PROMPT_AFTER,
+        let wait = match self.queue.has_prompt(|_| true) {
+            true => PROMPT_AFTER,
             false => RIPE_AFTER,
         };
         storm.is_none_or(|now| self.queue.edits() >= RIPE_EDITS || self.begun + wait <= now)

@@ -14,7 +14,7 @@ use hearth_core::wire::{
     Answered, Answers, AttachedBody, Beat, ClientMessage, Decided, Outcome, ServerMessage,
     Submission, Submit,
 };
-use hearth_core::{Blob, Conditions, Edit, EditId, GroupId, Invalid, Run};
+use hearth_core::{Action, Blob, Conditions, Edit, EditId, GroupId, Invalid, Run};
 
 use super::Admission;
 use super::inbox::Inbox;
@@ -174,6 +174,7 @@ impl Submitter {
             sender: self.sender.clone(),
             group: outline.group,
             founds: outline.founds,
+            revises: outline.revises && !submission.backlog,
             class: match (outline.urgent, submission.backlog) {
                 (true, false) => Class::Urgent,
                 (true, true) => Class::UrgentBacklog,
@@ -302,6 +303,8 @@ struct Outline {
     edits: usize,
     /// Whether every edit is a withdrawal or moderation.
     urgent: bool,
+    /// Whether the first is a revision.
+    revises: bool,
 }
 
 /// The group that a run is for, or founds.
@@ -318,15 +321,18 @@ pub(crate) fn outline_of(run: &Blob) -> Option<(GroupId, usize, bool)> {
 
 impl Outline {
     fn of(run: &Blob) -> Result<Self, Invalid> {
-        let is_urgent = |edit: Edit| edit.action.class() != hearth_core::Class::Ordinary;
+        let is_urgent =
+            |it: Option<Action>| it.is_some_and(|it| it.class() != hearth_core::Class::Ordinary);
         let Run { group, edits, .. } = Run::decode(&run.0)?;
         if let Some(group) = group.filter(|_| !edits.is_empty()) {
-            let decodes_urgent = |edit: &Blob| Edit::decode(edit).is_ok_and(is_urgent);
+            let mut actions = edits.iter().map(|it| Some(Edit::decode(it).ok()?.action));
+            let first = actions.next().flatten();
             return Ok(Self {
                 group,
                 founds: false,
                 edits: edits.len(),
-                urgent: edits.iter().all(decodes_urgent),
+                revises: matches!(first, Some(Action::Revise { .. })),
+                urgent: is_urgent(first) && actions.all(is_urgent),
             });
         }
         // It is either a founding, whose group is its hash, or malformed, and this says how.
@@ -336,6 +342,7 @@ impl Outline {
             founds: open.run.group.is_none(),
             edits: open.edits.len(),
             urgent: false,
+            revises: false,
         })
     }
 }

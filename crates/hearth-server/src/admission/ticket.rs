@@ -216,6 +216,8 @@ pub(super) struct Ticket {
     pub(super) group: GroupId,
     /// Whether it founds that group.
     pub(super) founds: bool,
+    /// Whether it is live, and begins with a revision.
+    pub(super) revises: bool,
     pub(super) class: Class,
     /// Whether it is part of a backlog so short that it goes before the long ones.
     pub(super) short: bool,
@@ -281,6 +283,7 @@ impl Ticket {
             },
             group: GroupId([group; 20]),
             founds: false,
+            revises: false,
             class,
             short: false,
             way: None,

@@ -61,6 +61,7 @@ use hearth_store::disk::Disk;
 pub use link::Lane;
 pub(crate) use mesh::{Dialer, Newcomers, join_opening};
 use orders::Orders;
+pub(crate) use peers::Cork;
 pub use peers::{Message, Peers, Request, Unreachable};
 use pressure::Pressure;
 pub(crate) use restored::{Restored, epoch_after};
