@@ -10,7 +10,6 @@
 //! line or processor that is full makes that one later and later. A few who are a little late have only met
 //! jitter, which less backlog would not cure, and so have all if it soon passes. See `journal/shortcut.md`.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -29,10 +28,10 @@ const LONGEST_FRAME: Duration = Duration::from_millis(200);
 /// The longest that a frame waits for a body.
 const BODY_WAIT: Duration = Duration::from_millis(30);
 /// How often a crowd's room is reviewed, and at most how often a relay reports it.
-pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(50);
-/// A relay's report counts for this long beside later ones, which may be another relay's.
-const REPORT_COUNTS: Duration = Duration::from_millis(120);
-/// A report or review that is this old no longer holds.
+const REVIEW_PERIOD: Duration = Duration::from_millis(50);
+/// A relay reports its readers again once they differ by one in this many.
+const READERS_NEWS: u32 = 8;
+/// A lack of room that was found or reported this long ago no longer holds.
 const REPORT_LASTS: Duration = Duration::from_secs(3);
 /// Most readers are late if the median one is this much further behind than it has been, and a little more for
 /// each of the readers whose turns may come before its own.
@@ -221,29 +220,27 @@ impl Room {
     }
 }
 
-/// The worst that any relay downstream has lately reported. Relays cannot sign, so they cannot join
-/// frames themselves.
+/// What each relay downstream has last reported. Relays cannot sign, so they cannot join frames themselves.
+///
+/// A report stands while its relay follows the group, so only [news](Told) is sent. But a lack of room soon lapses,
+/// or a relay that hangs would hold back the group's backlog.
 #[derive(Default)]
-pub(super) struct Downstream {
-    /// Each report's readers and room, in order of arrival.
-    reports: VecDeque<((u32, u8), Instant)>,
-    /// When one last had a reader of only some channels.
-    partial: Option<((), Instant)>,
-}
+pub(super) struct Downstream(Vec<(usize, Audience, Instant)>);
 
 impl Downstream {
-    pub(super) fn report(&mut self, audience: &Audience, now: Instant) {
-        let is_old = |(_, at): &mut (_, Instant)| now > *at + REPORT_COUNTS;
-        while self.reports.pop_front_if(is_old).is_some() {}
+    /// Takes a report in place of the last from the relay with this number.
+    pub(super) fn report(&mut self, relay: usize, audience: &Audience, now: Instant) {
+        self.forget(relay);
         let room = audience.room.clamp(LEAST_ROOM, 100);
-        self.reports.push_back(((audience.readers, room), now));
-        if audience.partial {
-            self.partial = Some(((), now));
-        }
+        self.0.push((relay, Audience { room, ..*audience }, now));
     }
 
-    pub(super) fn has_partial(&self, now: Instant) -> bool {
-        recent(self.partial, now).is_some()
+    pub(super) fn forget(&mut self, relay: usize) {
+        self.0.retain(|it| it.0 != relay);
+    }
+
+    pub(super) fn has_partial(&self) -> bool {
+        self.0.iter().any(|it| it.1.partial)
     }
 
     /// The most readers and the least room, of the relays and of those who are `here`.
@@ -251,7 +248,8 @@ impl Downstream {
     /// What a small crowd lacks counts by its size, or a few jittery lines on one server would set
     /// the pace for thousands on another.
     pub(super) fn worst(&self, here: (u32, u8), now: Instant) -> (u32, u8) {
-        let reports = self.reports.iter().filter_map(|it| recent(Some(*it), now));
+        let room = |room, at| recent(Some((room, at)), now).unwrap_or(100);
+        let reports = (self.0.iter()).map(|(_, it, at)| (it.readers, room(it.room, *at)));
         let crowds = reports.chain([here]);
         let most = crowds.clone().map(|it| it.0).max().unwrap_or(0);
         let lack = |(readers, room): (u32, u8)| {
@@ -259,6 +257,31 @@ impl Downstream {
             u64::from(100 - room) * say / u64::from(most.max(1))
         };
         (most, 100 - crowds.map(lack).max().unwrap_or(0) as u8)
+    }
+}
+
+/// What a relay has last reported on one subscription, if anything.
+#[derive(Default)]
+pub(super) struct Told(Option<(Audience, Instant)>);
+
+impl Told {
+    /// Whether `audience` must be reported now. It then counts as told.
+    pub(super) fn is_news(&mut self, audience: &Audience, now: Instant) -> bool {
+        let counts = |it: &Audience| !interval_for(it, 0).is_zero();
+        let is_news = match &self.0 {
+            None => counts(audience),
+            Some((_, at)) if now < *at + REVIEW_PERIOD => false,
+            Some((told, at)) => {
+                (counts(told) || counts(audience))
+                    && ((told.room, told.partial) != (audience.room, audience.partial)
+                        || told.readers.abs_diff(audience.readers) > told.readers / READERS_NEWS
+                        || told.room < 100 && now >= *at + REPORT_LASTS / 3)
+            }
+        };
+        if is_news {
+            self.0 = Some((audience.clone(), now));
+        }
+        is_news
     }
 }
 
@@ -380,24 +403,39 @@ mod tests {
         );
     }
 
-    #[test]
-    fn the_worst_audience_counts_until_it_is_no_longer_reported() {
-        let (start, mut relays) = (Instant::now(), Downstream::default());
-        let group = hearth_core::GroupId([1; 20]);
-        let audience = |readers, room| Audience {
-            group,
+    fn audience(readers: u32, room: u8) -> Audience {
+        Audience {
+            group: hearth_core::GroupId([1; 20]),
             readers,
             room,
             partial: false,
+        }
+    }
+
+    #[test]
+    fn an_audience_counts_until_its_relay_says_otherwise_and_a_lack_of_room_only_for_a_while() {
+        let (start, mut relays) = (Instant::now(), Downstream::default());
+        relays.report(1, &audience(2500, 100), start);
+        relays.report(2, &audience(1000, 50), start);
+        assert_eq!(relays.worst((0, 100), start + REVIEW_PERIOD), (2500, 50));
+        assert_eq!(relays.worst((0, 100), start + REPORT_LASTS), (2500, 100));
+        relays.report(2, &audience(10, 90), start);
+        relays.forget(1);
+        assert_eq!(relays.worst((0, 100), start), (10, 90));
+    }
+
+    #[test]
+    fn a_steady_audience_is_reported_once_and_a_lack_of_room_before_it_lapses() {
+        let (mut now, mut told) = (Instant::now(), Told::default());
+        let mut reports_in_3_s = |readers, room| {
+            let is_news = |_: &_| {
+                now += 10 * MS;
+                told.is_news(&audience(readers, room), now)
+            };
+            (0..300).filter(is_news).count()
         };
-        relays.report(&audience(2500, 100), start);
-        relays.report(&audience(1000, 50), start);
-        assert_eq!(
-            relays.worst((0, 100), start + 3 * REVIEW_PERIOD),
-            (2500, 50)
-        );
-        assert_eq!(relays.worst((0, 100), start + REPORT_LASTS), (0, 100));
-        relays.report(&audience(10, 90), start + 3 * REVIEW_PERIOD);
-        assert_eq!(relays.worst((0, 100), start + 3 * REVIEW_PERIOD), (10, 90));
+        let crowds = [(3, 100), (800, 100), (850, 100), (950, 100), (950, 60)];
+        assert_eq!(crowds.map(|it| reports_in_3_s(it.0, it.1)), [0, 1, 0, 1, 3]);
+        assert_eq!([2, 5].map(|it| reports_in_3_s(it, 100)), [1, 0]);
     }
 }

@@ -1,6 +1,8 @@
 //! The little that is remembered of a stretch of a log, from which any reader's summary of it is drawn.
+//!
+//! A summary costs by what it names, and not by the length of its range: indexes lead to the few items that it may want.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::LazyLock;
 
@@ -33,6 +35,16 @@ enum Item {
     Channels,
 }
 
+impl Item {
+    /// Whom it is about, unless every summary takes note of it.
+    fn member(&self) -> Option<Tag> {
+        match *self {
+            Self::Retraction(tag) | Self::Concerns(tag) => Some(tag),
+            _ => None,
+        }
+    }
+}
+
 /// A channel's posts.
 #[derive(Default)]
 struct Tally {
@@ -40,12 +52,14 @@ struct Tally {
     posts: u32,
     /// The entries that made the newest of those.
     seqs: RoaringTreemap,
+    /// The last of those, which the bitmap is slow to find.
+    newest: Seq,
 }
 
 impl Tally {
     /// How many it had at entry `last`, if that is more than at `after`.
     fn grown_to(&self, after: Seq, last: Seq) -> Option<u32> {
-        if self.seqs.max().filter(|newest| *newest > after)? <= last {
+        if Some(self.newest).filter(|it| *it > after)? <= last {
             return Some(self.posts);
         }
         let [before, within] = [after, last].map(|seq| self.seqs.rank(seq));
@@ -57,6 +71,11 @@ impl Tally {
 pub(crate) struct Digest {
     /// Every item after `after`, up to `head`, in order.
     items: VecDeque<(Seq, Item)>,
+    /// How many have been forgotten. An item's number is this more than its place.
+    forgotten: usize,
+    /// The numbers of the items that are about a member, and of all others.
+    by_member: BTreeSet<(Tag, usize)>,
+    common: VecDeque<usize>,
     after: Seq,
     head: Seq,
     /// They have every post after `after`.
@@ -69,8 +88,6 @@ pub(crate) struct Digest {
 pub(crate) struct Interest {
     /// Sorted.
     members: Vec<Tag>,
-    /// One bit for each of those, which spares most searches.
-    sieve: u64,
     share: u64,
     lot: u64,
 }
@@ -80,7 +97,6 @@ impl Interest {
         let (mut members, share) = (Vec::from_iter(members.iter().map(tag)), share.max(1));
         members.sort_unstable();
         Self {
-            sieve: members.iter().fold(0, |all, it| all | 1 << (it % 64)),
             members,
             share: share.into(),
             lot: (lot % share).into(),
@@ -88,7 +104,7 @@ impl Interest {
     }
 
     fn has(&self, member: &Tag) -> bool {
-        self.sieve >> (member % 64) & 1 == 1 && self.members.binary_search(member).is_ok()
+        self.members.binary_search(member).is_ok()
     }
 
     /// The first entry from `seq` on that the reader would witness.
@@ -102,6 +118,9 @@ impl Digest {
     pub(crate) fn new(after: Seq) -> Self {
         Self {
             items: VecDeque::new(),
+            forgotten: 0,
+            by_member: BTreeSet::new(),
+            common: VecDeque::new(),
             after,
             head: after,
             tallies: BTreeMap::new(),
@@ -135,6 +154,7 @@ impl Digest {
                 let tally = self.tallies.entry(posted.at.channel).or_default();
                 tally.posts = posted.at.index + 1;
                 tally.seqs.insert(seq);
+                tally.newest = seq;
                 None
             }
             Effect::Retract { .. } => Some(Item::Retraction(tag(&entry.author))),
@@ -150,7 +170,14 @@ impl Digest {
             _ => entry.moves_seal().then_some(Item::Reshaping),
         };
         let closing = entry.closes().map(|_| Item::Closing);
-        (self.items).extend(closing.into_iter().chain(item).map(|it| (seq, it)));
+        for item in closing.into_iter().chain(item) {
+            let number = self.forgotten + self.items.len();
+            match item.member() {
+                Some(member) => drop(self.by_member.insert((member, number))),
+                None => self.common.push_back(number),
+            }
+            self.items.push_back((seq, item));
+        }
         self.head = seq;
         true
     }
@@ -158,8 +185,12 @@ impl Digest {
     /// Forgets all but the newest `most` items, and the entries whose posts would take more memory than those.
     pub(crate) fn trim(&mut self, most: usize) {
         let excess = self.items.len().saturating_sub(most);
-        if let Some((seq, _)) = self.items.drain(..excess).next_back() {
-            self.after = self.after.max(seq);
+        for (seq, item) in self.items.drain(..excess) {
+            match item.member() {
+                Some(member) => drop(self.by_member.remove(&(member, self.forgotten))),
+                None => drop(self.common.pop_front()),
+            }
+            (self.after, self.forgotten) = (self.after.max(seq), self.forgotten + 1);
         }
         let horizon = self.head.saturating_sub(most as u64 * POSTS_PER_ITEM);
         if horizon >= self.trimmed + TRIM_STEP {
@@ -171,6 +202,39 @@ impl Digest {
         }
     }
 
+    /// The places of the items that may matter to a reader, after one entry and up to another. They are in order,
+    /// and none is missing before the point at which a summary is full.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "the places come from the same list"
+    )]
+    fn places_for(&self, interest: &Interest, after: Seq, last: Seq) -> Vec<usize> {
+        let place_after = |seq| self.items.partition_point(|it| it.0 <= seq);
+        let (mut next, end) = (place_after(after), place_after(last));
+        let (from, to) = (self.forgotten + next, self.forgotten + end);
+        let own = interest.members.iter().flat_map(|&member| {
+            let theirs = self.by_member.range((member, from)..(member, to));
+            theirs.map(|it| it.1).take(Summary::ITEMS)
+        });
+        let [first, past] = [from, to].map(|end| self.common.partition_point(|it| *it < end));
+        let numbers = own.chain(self.common.range(first..past).copied());
+        let mut places = Vec::from_iter(numbers.map(|it| it - self.forgotten));
+        let most = places.len() + Summary::ITEMS;
+        while next < end && places.len() < most {
+            let (seq, item) = &self.items[next];
+            let lot = interest.next_lot(*seq);
+            if lot == *seq {
+                places.extend(matches!(item, Item::Retraction(_)).then_some(next));
+                next += 1;
+            } else {
+                next = place_after(lot - 1);
+            }
+        }
+        places.sort_unstable();
+        places.dedup();
+        places
+    }
+
     /// Carries a summary that ends within this digest on, up to entry `until` or until it is full.
     #[expect(
         clippy::indexing_slicing,
@@ -179,24 +243,15 @@ impl Digest {
     pub(crate) fn extend(&self, summary: &mut Summary, interest: &Interest, until: Seq) {
         let after = summary.last;
         summary.last = self.head.min(until).max(after);
-        let (is_own, mut lot) = (|tag| interest.has(tag), 0);
-        let [from, to] =
-            [after, summary.last].map(|end| self.items.partition_point(|it| it.0 <= end));
-        for &(seq, ref item) in self.items.range(from..to) {
-            // Every poll passes over thousands of a hot group's items, so few of them may cost a division.
-            if lot < seq {
-                lot = interest.next_lot(seq);
-            }
+        for place in self.places_for(interest, after, summary.last) {
+            let (seq, ref item) = self.items[place];
             match item {
-                Item::Retraction(tag) | Item::Concerns(tag) if is_own(tag) => summary.own.push(seq),
-                Item::Retraction(_) if seq == lot => {
-                    summary.witness.push(seq);
-                }
+                Item::Retraction(tag) if !interest.has(tag) => summary.witness.push(seq),
+                Item::Retraction(_) | Item::Concerns(_) => summary.own.push(seq),
                 Item::Reshown(post) => summary.reshown.push(**post),
                 Item::Closing => summary.closing = Some(seq),
                 Item::Channels => summary.channels = Some(seq),
                 Item::Reshaping => summary.reshaped = true,
-                Item::Retraction(_) | Item::Concerns(_) => continue,
             }
             if summary.is_full() {
                 summary.last = seq;
@@ -283,6 +338,32 @@ mod tests {
         };
         assert_eq!(named(1), (14, vec![]));
         assert_eq!(named(2), (0, vec![24, 44]));
+    }
+
+    #[test]
+    fn the_indexes_find_what_a_search_of_every_entry_does() {
+        let author = |seq: Seq| Did::of(&PublicKey([(seq / 4 % 7) as u8; _]));
+        let mut digest = Digest::new(0);
+        for seq in 1..=30_000 {
+            let author = author(seq);
+            digest.note(&Entry {
+                author,
+                ..entry(seq)
+            });
+            digest.trim(6_000);
+        }
+        for (members, share, lot) in [(0, 1, 0), (0, 36, 8), (1, 3, 1), (2, 500, 4), (7, 2, 0)] {
+            let members = Vec::from_iter((0..members).map(|it| author(4 * it)));
+            let (group, epoch, seq) = (GroupId([0; _]), 1, digest.head);
+            let mut summary = Summary::empty(GroupHead { group, epoch, seq }, 7_000);
+            digest.extend(&mut summary, &Interest::new(&members, share, lot), 29_000);
+            assert!(summary.last == 29_000 || summary.is_full());
+            let retractions = (7_001..=summary.last).filter(|it| it % 4 == 0);
+            let (own, mut others): (Vec<_>, Vec<_>) =
+                retractions.partition(|it| members.contains(&author(*it)));
+            others.retain(|it| it % Seq::from(share) == Seq::from(lot));
+            assert_eq!((summary.own, summary.witness), (own, others));
+        }
     }
 
     #[test]

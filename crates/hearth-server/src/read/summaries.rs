@@ -16,7 +16,7 @@ const COVERED: usize = 64;
 pub(super) type Summaries = Stretches<Digest>;
 
 impl Notes for Digest {
-    /// They are of 24 bytes each. That is 50 minutes of the hottest group.
+    /// They are of about 50 bytes each, with their indexes. That is 50 minutes of the hottest group.
     const KEPT_ITEMS: usize = 1 << 20;
 
     fn after(seq: Seq) -> Self {

@@ -12,6 +12,7 @@ use hearth_core::wire::{Carried, ClientMessage};
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, mpsc};
 
 use super::Link;
+use super::gathering::Haste;
 use crate::api::guarded;
 
 /// What all of a link's guests may have in its queue. The rest waits with each, and they take turns.
@@ -28,7 +29,7 @@ pub(crate) struct Guest {
     pub(crate) link: Arc<Link>,
     id: u64,
     inbox: mpsc::Receiver<Bytes>,
-    unsent: VecDeque<Bytes>,
+    unsent: VecDeque<(Bytes, Haste)>,
     unsent_bytes: usize,
     /// The first of those, waiting for its turn.
     turn: Option<BoxFuture<'static, Result<OwnedSemaphorePermit, AcquireError>>>,
@@ -51,7 +52,7 @@ impl Guest {
     pub(crate) fn send(&mut self, message: &ClientMessage) {
         let bytes = message.encode();
         self.unsent_bytes += MESSAGE_BYTES + bytes.len();
-        self.unsent.push_back(bytes.into());
+        self.unsent.push_back((bytes.into(), Haste::of(message)));
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {
@@ -65,7 +66,7 @@ impl Guest {
 
     #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(crate) fn poll_flush(&mut self, cx: &mut Context) {
-        while let Some(first) = self.unsent.front() {
+        while let Some((first, _)) = self.unsent.front() {
             let (size_bytes, room) = (MESSAGE_BYTES + first.len(), &self.link.guests_room);
             let permits = size_bytes.min(QUEUED_BYTES) as u32;
             let permit = match &mut self.turn {
@@ -78,10 +79,10 @@ impl Guest {
             self.turn =
                 (permit.is_none()).then(|| room.clone().acquire_many_owned(permits).boxed());
             if let Some(permit) = permit {
-                let bytes = self.unsent.pop_front().expect("the first");
+                let (bytes, haste) = self.unsent.pop_front().expect("the first");
                 self.unsent_bytes -= size_bytes;
                 self.link
-                    .carry(self.id, cut(self.id, guarded(bytes, permit)));
+                    .carry(self.id, cut(self.id, guarded(bytes, permit)), haste);
             }
         }
     }

@@ -2,8 +2,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,9 +21,10 @@ use hearth_core::wire::{
 use hearth_core::{Frame, GroupId, Hash, Seq, Signed, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tokio_websockets::Message;
 
+use super::gathering::{Gathering, Haste};
 use super::vigil::{BEAT, Vigil};
 use super::{Lane, guest};
 use crate::node::RevokedList;
@@ -34,7 +35,7 @@ use crate::upstream::Confirmed;
 const QUEUED_MESSAGES: usize = 32 << 10;
 /// Messages that wait for one feed's pump. When there are more, the link waits.
 const SUBSCRIPTION_MESSAGES: usize = 64;
-/// A link on which nothing waits, or that is backed up, is pinged once in this many beats.
+/// A link on which nothing waits, that is backed up, or that brings other things, is pinged once in this many beats.
 const IDLE_BEATS: u32 = 5;
 /// How long an upstream is shunned when it says that it is slower than others.
 const SLOW: Duration = Duration::from_secs(6);
@@ -51,7 +52,7 @@ const CALL_WAIT: Duration = Duration::from_secs(20);
 
 /// An open connection, or one that was.
 pub(crate) struct Link {
-    outgoing: mpsc::Sender<ClientMessage>,
+    outgoing: mpsc::Sender<(ClientMessage, Haste)>,
     operator: Pass,
     ear: Ear,
     /// The node at its other end, unless that is a relay.
@@ -98,7 +99,9 @@ impl Link {
         let vouch = ClientMessage::Vouch(operator.clone().into());
         let digest = revoked.digest();
         for opening in [vouch, ClientMessage::WatchRevoked(WatchRevoked { digest })] {
-            outgoing.try_send(opening).expect("the queue has room");
+            outgoing
+                .try_send((opening, Haste::Awaited))
+                .expect("the queue has room");
         }
         let waiting = Arc::<Mutex<Waiting>>::default();
         let ear = socket.get_ref().ear().clone();
@@ -163,11 +166,18 @@ impl Link {
     }
 
     /// Sends the parts of one message, with no other guest's between them.
-    pub(super) fn carry(&self, guest: u64, parts: impl ExactSizeIterator<Item = Carried>) {
+    pub(super) fn carry(
+        &self,
+        guest: u64,
+        parts: impl ExactSizeIterator<Item = Carried>,
+        haste: Haste,
+    ) {
         let mut waiting = self.waiting.lock();
         match self.outgoing.try_reserve_many(parts.len()) {
             Ok(permits) if waiting.guests.contains_key(&guest) => {
-                (permits.zip(parts)).for_each(|(it, part)| it.send(ClientMessage::Carried(part)));
+                for (permit, part) in permits.zip(parts) {
+                    permit.send((ClientMessage::Carried(part), haste));
+                }
             }
             _ => drop(waiting.guests.remove(&guest)),
         }
@@ -354,7 +364,8 @@ impl Link {
     }
 
     fn send(&self, message: ClientMessage) -> Result<(), Problem> {
-        self.outgoing.try_send(message).map_err(|_| lost())
+        let haste = Haste::of(&message);
+        self.outgoing.try_send((message, haste)).map_err(|_| lost())
     }
 
     /// A relay may be receiving the reply itself, and refuses the call once its own line is silent.
@@ -429,24 +440,30 @@ impl Drop for Subscription<'_> {
 async fn run(
     socket: WebSocket,
     lane: Lane,
-    mut queue: mpsc::Receiver<ClientMessage>,
+    mut queue: mpsc::Receiver<(ClientMessage, Haste)>,
     waiting: Arc<Mutex<Waiting>>,
     vigil: Arc<Vigil>,
     revoked: Arc<RevokedList>,
 ) {
     let (ear, ping) = (socket.get_ref().ear().clone(), Notify::new());
+    let is_at_work = AtomicBool::new(false);
     let (mut sink, mut stream) = socket.split();
     let write = async {
-        let mut batch = Vec::new();
+        let (mut batch, mut gathering) = (Vec::new(), Gathering::new());
         loop {
+            let due_in = gathering.due_in(Instant::now());
             tokio::select! {
                 count = queue.recv_many(&mut batch, 256) => anyhow::ensure!(count > 0, "not needed"),
-                () = ping.notified() => batch.push(ClientMessage::Ping(Beat { token: 0 })),
+                () = ping.notified() => batch.push((ClientMessage::Ping(Beat { token: 0 }), Haste::Awaited)),
+                () = async { sleep(due_in.unwrap_or_default()).await }, if due_in.is_some() => {}
             }
-            for message in batch.drain(..) {
+            let is_awaited = batch.iter().any(|it| it.1 == Haste::Awaited);
+            for (message, _) in batch.drain(..) {
                 sink.feed(Message::binary(message.encode())).await?;
             }
-            sink.flush().await?;
+            if gathering.must_write(is_awaited, Instant::now()) {
+                sink.flush().await?;
+            }
         }
     };
     let read = async {
@@ -456,6 +473,7 @@ async fn run(
             if message.is_binary()
                 && let Some(message) = ServerMessage::decode(message.as_payload())?
             {
+                is_at_work.fetch_or(shows_work(&message), Relaxed);
                 deliver(message, &waiting, &vigil, &revoked).await?;
             }
         }
@@ -464,7 +482,7 @@ async fn run(
     let outcome = tokio::select! {
         outcome = write => outcome,
         outcome = read => outcome,
-        outcome = watch(lane, &ear, &waiting, &vigil, &ping) => outcome,
+        outcome = watch(lane, (&ear, &is_at_work), &waiting, &vigil, &ping) => outcome,
     };
     count!("upstream_links_ended");
     tracing::debug!(?outcome, "an upstream connection ended");
@@ -497,11 +515,20 @@ async fn unless_silent<T>(
     ear.within(SILENCE, next).await
 }
 
+/// Whether a message says all that a pong would. A server that has lost its majority soon has none of these to send.
+fn shows_work(message: &ServerMessage) -> bool {
+    match message {
+        ServerMessage::Frame(_) => true,
+        ServerMessage::Reply(it) => !matches!(it.reply, Reply::Problem(_)) && !it.reply.is_stale(),
+        _ => false,
+    }
+}
+
 /// Has the upstream pinged, and shunned while it is silent. Silence is counted in beats, so a process
 /// that is held up itself blames nobody.
 async fn watch(
     lane: Lane,
-    ear: &Ear,
+    (ear, is_at_work): (&Ear, &AtomicBool),
     waiting: &Mutex<Waiting>,
     vigil: &Vigil,
     ping: &Notify,
@@ -532,7 +559,7 @@ async fn watch(
         // Pongs would pile up behind a long message, and take a thin line from it.
         let is_backed_up = ear.is_amid() || silence >= IDLE_BEATS * BEAT;
         is_pinged |= !is_idle;
-        idle_beats = if is_idle || is_backed_up {
+        idle_beats = if is_at_work.swap(false, Relaxed) || is_idle || is_backed_up {
             (idle_beats + 1) % IDLE_BEATS
         } else {
             0

@@ -7,6 +7,7 @@
 mod calling;
 mod carriers;
 mod excuses;
+mod gathering;
 mod guest;
 mod link;
 mod routes;

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | To be let in, or for its own row | The [`Roster`], after the [`admission`] has been confirmed |
 //! | Whose a post is, and where | The newest posts |
-//! | Whether the host has lost an entry | The headers that the host has sent, or has been shown |
+//! | Whether the host has lost an entry | The [`headers`] that the host has sent, or has been shown |
 //! | For a signed summary | One of the [`batches`] that a node signs |
 //!
 //! Whatever the mirror is not sure of goes to a node.
@@ -12,30 +12,29 @@
 mod admission;
 mod answers;
 mod batches;
+mod headers;
 mod recent;
 
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::call::FoundPost;
-use hearth_core::{EditId, Effect, Entry, Hash, cbor};
+use hearth_core::{EditId, Effect, Entry};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 
+use self::headers::Headers;
 use self::recent::Recent;
-use super::Feeds;
 use crate::door::Roster;
 use crate::read::Rounds;
 
-/// How many posts of a summarised group are remembered at least, and how many of any group's headers.
+/// How many posts of a summarised group are remembered at least.
 const POSTS: usize = 128 << 10;
-const HEADERS: usize = 2 << 10;
 
 pub(super) struct Mirror {
     roster: RwLock<Roster>,
     /// The members are fetched by a task of their own, since a reader whose socket is full stands still.
     fetches: Rounds<()>,
     posts: RwLock<Recent<EditId, FoundPost, POSTS>>,
-    /// The headers that the present supplier has sent, or that have been shown to the host since it took over.
-    headers: Mutex<Recent<Hash, (), HEADERS>>,
+    headers: Mutex<Headers>,
     summaries: batches::Batches,
 }
 
@@ -62,29 +61,12 @@ impl Mirror {
         }
     }
 
-    /// Says whether the header is new.
-    pub(super) fn note_header(&self, seen: &Seen) -> bool {
-        let (hash, mut headers) = (Hash::of(&[&cbor::encode(seen)]), self.headers.lock());
-        let is_new = headers.get(&hash).is_none();
-        if is_new {
-            headers.insert(hash, ());
-        }
-        is_new
+    pub(super) fn note_header(&self, header: &Seen) {
+        Headers::note_sent(&self.headers, header);
     }
 
     /// The host may have been put back from images before the next supplier is found.
     pub(super) fn lose_supplier(&self) {
-        *self.headers.lock() = Recent::default();
-    }
-}
-
-impl Feeds {
-    /// If the host has confirmed that its log reaches as far as `seen`, no write need wait for that. This then says
-    /// whether the host has yet to be shown it, since its log may differ all the same.
-    pub(crate) fn has_passed(&self, seen: &Seen) -> Option<bool> {
-        let (group, epoch, last) = seen.unverified().ok()?.reach();
-        let feed = self.of(&group)?;
-        let head = feed.last_confirmed.get()?;
-        (head.epoch == epoch && head.seq >= last).then(|| feed.mirror.note_header(seen))
+        *self.headers.lock() = Headers::default();
     }
 }
