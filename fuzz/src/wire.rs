@@ -188,6 +188,7 @@ pub const MESSAGES: Target = Target {
                 token: 1,
                 seq: Default::default(),
                 nonce: None,
+                routine: false,
             })
             .encode(),
             hello().encode(),

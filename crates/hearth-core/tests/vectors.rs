@@ -249,7 +249,7 @@ fn vectors() -> Value {
         "stateRoot": hex(&state_root.0),
         "checkpoint": hex(&cbor::encode(&Signed::new(&checkpoint, &host))),
         "pass": {"challenge": "010203", "bytes": hex(&cbor::encode(&Pass::new(&device, host.public(), vec![1, 2, 3].into())))},
-        "probeMessage": {"token": 7, "bytes": hex(&ClientMessage::Probe(Probe { group, token: 7, seq: None, nonce: None }).encode())},
+        "probeMessage": {"token": 7, "bytes": hex(&ClientMessage::Probe(Probe { group, token: 7, seq: None, nonce: None, routine: false }).encode())},
     })
 }
 

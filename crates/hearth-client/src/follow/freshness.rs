@@ -39,6 +39,8 @@ pub(super) struct Freshness {
     probes: VecDeque<Probe>,
     /// When the next probe is due.
     pub(super) probe_ms: u64,
+    /// Whether a missing body or a write waits for that.
+    is_hastened: bool,
     pub(super) fresh_until_ms: u64,
     /// The token of the probe that it is fresh by.
     pub(super) fresh_by: u64,
@@ -72,7 +74,13 @@ impl Freshness {
             seq,
             head: None,
         });
-        self.probe_ms = now_ms + REPEAT.ms(unanswered as u32);
+        (self.probe_ms, self.is_hastened) = (now_ms + REPEAT.ms(unanswered as u32), false);
+    }
+
+    /// Whether nothing waits for the probe that is due, which only keeps the view fresh.
+    pub(super) fn is_routine(&self, now_ms: u64) -> bool {
+        let is_awaited = self.is_hastened || self.is_requested() || self.expected.is_some();
+        !is_awaited && !self.is_waiting() && now_ms + PROBE_MS < self.fresh_until_ms
     }
 
     /// Notes a poll as a probe, now that its answer is here, unless a later probe has been sent.
@@ -111,6 +119,7 @@ impl Freshness {
     pub(super) fn probe_after(&mut self, at_ms: u64) {
         if !self.is_waiting() {
             self.probe_ms = self.probe_ms.min(at_ms + LACKING_MS);
+            self.is_hastened = true;
         }
     }
 
@@ -183,7 +192,7 @@ impl Freshness {
     /// The probes so far will get no answer.
     pub(super) fn restart(&mut self) {
         self.probes.retain(|probe| probe.head.is_some());
-        self.probe_ms = 0;
+        (self.probe_ms, self.is_hastened) = (0, true);
     }
 
     /// What the heads so far say no longer holds for this view.

@@ -425,6 +425,9 @@ pub struct Probe {
     /// Asks for a head that the host has signed since it saw this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nonce: Option<crate::Hash>,
+    /// That it only keeps a fresh view so. It may then wait a moment for others' to share its answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub routine: bool,
 }
 
 /// A number that was the group's head, or past it, at some moment after the probe arrived.

@@ -237,6 +237,10 @@ fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId, zones: u32) -> Resu
             let busiest = relays.max_by_key(|&(_, sockets)| sockets);
             return Ok(vec![busiest.context("there is no relay")?.0]);
         }
+        Who::Part(Part::Relays) => {
+            let relays = (cluster.nodes()..).zip(cluster.relay_sockets()?);
+            return Ok(relays.map(|it| it.0).collect());
+        }
         Who::Part(part) => part,
     };
     let placement = cluster.placement(group)?;
@@ -259,6 +263,6 @@ fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId, zones: u32) -> Resu
         Part::Zone => (0..cluster.nodes())
             .filter(|&node| zone_of(node, zones) == zone_of(leader, zones))
             .collect(),
-        Part::Leader | Part::All | Part::Relay => vec![leader],
+        Part::Leader | Part::All | Part::Relay | Part::Relays => vec![leader],
     })
 }

@@ -64,7 +64,7 @@ pub(super) fn spec(workload: &Workload, programs: &Programs, cores: &Cores) -> S
 
 fn needs_wire(fault: &Fault) -> bool {
     match fault.kind {
-        FaultKind::Isolate => fault.who == Who::Part(Part::Relay),
+        FaultKind::Isolate => matches!(fault.who, Who::Part(Part::Relay | Part::Relays)),
         kind => matches!(kind, FaultKind::Vanish | FaultKind::Throttle),
     }
 }

@@ -337,6 +337,8 @@ pub enum Part {
     All,
     /// The relay with the most readers.
     Relay,
+    /// Every relay.
+    Relays,
 }
 
 /// A limit on one percentile of one metric.

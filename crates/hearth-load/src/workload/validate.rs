@@ -189,7 +189,7 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
         );
     }
     ensure!(
-        fault.who != Who::Part(Part::Relay) || workload.machines.relays > 0,
+        !matches!(fault.who, Who::Part(Part::Relay | Part::Relays)) || workload.machines.relays > 0,
         "who is a relay, and [machines] has no relays"
     );
     ensure!(

@@ -13,6 +13,8 @@ use super::vigil::BEAT;
 
 /// A link that has been quiet makes so many such writes at once.
 const BURST: u32 = 32;
+/// A read of so many entries at most, without bodies, is taken to be of those that a summary has named.
+pub(crate) const NAMED_ENTRIES: u32 = 64;
 
 /// Whether anyone waits for a message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,6 +31,7 @@ impl Haste {
             | ClientMessage::Unfollow(_)
             | ClientMessage::Locate(_) => true,
             ClientMessage::Carried(farewell) => farewell.bytes.is_empty(),
+            ClientMessage::CatchUp(ask) => ask.bodies_as_of.is_none() && ask.limit <= NAMED_ENTRIES,
             ClientMessage::Call(request) => matches!(request.call, Call::GetSummaries(_)),
             _ => false,
         };

@@ -275,6 +275,7 @@ impl Link {
                 token,
                 seq: None,
                 nonce,
+                routine: false,
             })
         };
         let frames = self.waiting.lock().frames;

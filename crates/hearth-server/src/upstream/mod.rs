@@ -28,6 +28,7 @@ use tokio::time::{Instant, timeout};
 use tokio_websockets::Message;
 
 pub(crate) use self::carriers::{Carrier, Carriers, Errand, InLobby};
+pub(crate) use self::gathering::NAMED_ENTRIES;
 pub(crate) use self::guest::Guest;
 pub(crate) use self::link::{Link, Subscription};
 pub(crate) use self::routes::Routes;

@@ -192,6 +192,7 @@ async fn a_relay_whose_readers_are_behind_tells_one_and_an_idle_relay_outdoes_it
                 token,
                 seq,
                 nonce: None,
+                routine: false,
             };
             client.send(ClientMessage::Probe(probe)).await;
             for message in [client.until_pong().await, client.until_pong().await].concat() {

@@ -21,6 +21,7 @@ impl Client {
                 token,
                 seq: None,
                 nonce: Some(nonce),
+                routine: false,
             }),
             None => ClientMessage::Poll(Poll {
                 token,

@@ -52,6 +52,7 @@ mod recovery;
 mod relay;
 mod revoked;
 mod seeking;
+mod showing;
 mod sieve;
 mod sifting;
 mod stalls;

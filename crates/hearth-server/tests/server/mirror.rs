@@ -2,7 +2,7 @@
 
 use hearth_core::page::{Waiver, Waivers};
 use hearth_core::wire::call::{
-    BodyRef, FindPosts, GetAttestations, GetBodies, GetMembers, GetSummary, SummaryFor,
+    BodyRef, FindPosts, GetAttestations, GetBodies, GetLog, GetMembers, GetSummary, SummaryFor,
 };
 use hearth_core::wire::{Awaits, Problem, ProblemCode};
 use hearth_core::{
@@ -217,6 +217,43 @@ async fn a_relay_lets_members_in_and_finds_posts_without_a_call_to_a_node() {
     assert_eq!(own, Ok(row));
     let own = client.call(find(group, post), Some(&member)).await;
     assert_eq!(own.unwrap().posts, found.posts);
+}
+
+#[tokio::test]
+async fn a_relay_gives_the_entries_that_a_summary_names_without_a_call_and_none_after_a_ban() {
+    let (mut it, member) = (Mirrored::start(1, true).await, Member::new());
+    let (group, owner) = (it.group, it.owner.by_root_key());
+    it.join(&member).await;
+    let (post, _) = it.writer.post(&member, group, b"regretted").await;
+    let (_, seq) = (it.writer.act(&member, group, Action::Retract { post })).await;
+    it.until_relays_reach(seq).await;
+    let mut client = connect(it.relays[0].address()).await;
+    client.summary(group, 0, Some(&member)).await.unwrap();
+    let entry = |seq: Seq| GetLog {
+        group: group.id,
+        after: seq - 1,
+        limit: Some(1),
+        evidence: false,
+    };
+    let at_node = it.writer.call(entry(seq), Some(&member)).await.unwrap();
+    let at_relay = client.call(entry(seq), Some(&member)).await.unwrap();
+    // A node would have confirmed it.
+    assert_eq!((at_relay.frame, at_relay.stale), (at_node.frame, true));
+    let stranger = client.call(entry(seq), Some(&Member::new())).await;
+    assert_eq!(stranger.unwrap_err().error, ProblemCode::Forbidden);
+
+    // The relay hears of no more entries, and can still read the log.
+    it.wire.trap.send_replace(Some(b"#frame"));
+    let ban = Action::Ban {
+        member: member.device.author,
+        on: true,
+    };
+    it.writer.act(&owner, group, ban).await;
+    let (_, later) = it.writer.post(&it.owner, group, b"secret").await;
+    assert!(client.call(entry(later), Some(&member)).await.is_err());
+    it.wire.trap.send_replace(None);
+    it.until_relays_reach(later).await;
+    assert!(client.call(entry(seq), Some(&member)).await.is_err());
 }
 
 #[tokio::test]

@@ -193,6 +193,7 @@ async fn a_group_that_rests_gets_its_frames_with_each_poll_until_it_is_probed() 
             token,
             seq,
             nonce: None,
+            routine: false,
         })))
         .await;
     });

@@ -220,6 +220,7 @@ impl Reader {
             token,
             seq: None,
             nonce: None,
+            routine: false,
         });
         self.client.send(probe).await;
     }

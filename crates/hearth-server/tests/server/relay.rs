@@ -177,6 +177,7 @@ async fn many_readers_cost_the_node_one_copy_and_few_probes() {
                 group: group.id,
                 token,
                 nonce: None,
+                routine: false,
             };
             let probe = tokio_websockets::Message::binary(ClientMessage::Probe(probe).encode());
             futures_util::SinkExt::feed(&mut reader.client.socket, probe)

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use hearth_client::count;
 use hearth_core::limits;
-use hearth_core::wire::call::{FindPosts, FoundPosts, GetSummary, Members};
-use hearth_core::wire::{Call, Pass, Problem, Reply};
+use hearth_core::wire::call::{FindPosts, FoundPosts, GetLog, GetSummary, Log, Members};
+use hearth_core::wire::{Call, CatchUp, Pass, Problem, Reply};
 
 use crate::door::Cleared;
 use crate::feed::confirmed::hurried_if;
 use crate::feed::{Feed, REACH_WAIT};
 use crate::read::Caller;
+use crate::upstream::NAMED_ENTRIES;
 
 impl Feed {
     /// The reply to a call, unless a node must judge it. `is_watched` says that someone is looking at the group.
@@ -36,6 +37,9 @@ impl Feed {
             }
             Call::GetSummary(get) if get.members.len() <= limits::CALL_ITEMS => {
                 self.signed_summary(caller, pass, get).await
+            }
+            Call::GetLog(get) if !get.evidence && !caller.is_vouched() => {
+                self.named_entries(caller, pass, get).await
             }
             _ => None,
         }
@@ -84,6 +88,47 @@ impl Feed {
             posts,
         };
         Some(admitted.clear(Reply::FindPosts(reply.into())))
+    }
+
+    /// The few entries that a summary has named. They never change, and the asker is judged here, so the node that
+    /// reads them need neither check a pass nor hear from a majority.
+    async fn named_entries(
+        self: &Arc<Self>,
+        caller: &Caller,
+        pass: Option<&Pass>,
+        get: &GetLog,
+    ) -> Option<Result<Cleared<Reply>, Problem>> {
+        let limit = get.limit.filter(|it| (1..=NAMED_ENTRIES).contains(it))?;
+        let (group, after) = (self.group, get.after);
+        let last = after.checked_add(limit.into())?;
+        (last <= self.let_in_again(caller, pass, pending()).await?.until()).then_some(())?;
+        let ask = CatchUp {
+            token: 0,
+            group,
+            after,
+            limit,
+            bodies_as_of: None,
+        };
+        let mut frame = match caller.read_entries(ask).await {
+            Ok(frame) => frame?,
+            Err(problem) => return Some(Err(problem)),
+        };
+        frame.drop_bodies();
+        let (header, admitted) = (
+            frame.header.unverified().ok()?,
+            self.admit_again(caller, pass)?,
+        );
+        (self.epoch.get() == Some(&header.epoch)).then_some(())?;
+        admitted.check(header.last).ok()?;
+        count!("mirrored.entries");
+        let reply = Log {
+            seq: admitted.until(),
+            stale: true,
+            frame: Some(frame.into_inner()),
+            evidence: Vec::new(),
+            precedents: Vec::new(),
+        };
+        Some(Ok(admitted.clear(Reply::GetLog(reply.into()))))
     }
 
     async fn signed_summary(

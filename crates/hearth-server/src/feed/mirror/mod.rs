@@ -5,6 +5,7 @@
 //! | To be let in, or for its own row | The [`Roster`], after the [`admission`] has been confirmed |
 //! | Whose a post is, and where | The newest posts |
 //! | Whether the host has lost an entry | The [`headers`] that the host has sent, or has been shown |
+//! | For the entries that a summary names | A read of the log that waits for no majority |
 //! | For a signed summary | One of the [`batches`] that a node signs |
 //!
 //! Whatever the mirror is not sure of goes to a node.
