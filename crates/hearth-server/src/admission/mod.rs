@@ -109,7 +109,7 @@ impl Admission {
             surplus: Surplus::start(node, budget.clone()),
             budget,
             hush: Hush::default(),
-            pacer: Pacer::start(node, move || feeds.audiences()),
+            pacer: Pacer::start(node, move || feeds.watched_audiences()),
             sleepers: Sleepers::start(reads.clone()),
             reads,
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),

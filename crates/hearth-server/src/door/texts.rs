@@ -8,10 +8,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hearth_core::wire::Reply;
 use hearth_core::wire::call::{Absence, Absent, Bodies, Body, BodyRef};
-use hearth_core::{Cid, Seq, limits};
+use hearth_core::{Cid, EditId, Seq, limits};
 use parking_lot::Mutex;
 
 use super::{Admitted, Cleared, REQUEST_BYTES, Withdrawal};
@@ -20,7 +20,11 @@ use super::{Admitted, Cleared, REQUEST_BYTES, Withdrawal};
 const LISTING_BYTES: usize = 300;
 
 /// One feed's. `C` is the call that brings an answer.
-pub(crate) struct Texts<C>(HashMap<BodyRef, Arc<Text<C>>>);
+pub(crate) struct Texts<C> {
+    listed: HashMap<BodyRef, Arc<Text<C>>>,
+    /// The post of each of those, and of some that have gone. Most withdrawals are of none, and so need no search.
+    posts: HashSet<EditId>,
+}
 
 /// One body, from when it is first wanted.
 pub(crate) struct Text<C> {
@@ -57,7 +61,8 @@ pub(crate) struct Need {
 
 impl<C> Default for Texts<C> {
     fn default() -> Self {
-        Self(HashMap::default())
+        let (listed, posts) = Default::default();
+        Self { listed, posts }
     }
 }
 
@@ -68,15 +73,16 @@ impl<C> Texts<C> {
             let said = &*text.said.lock();
             matches!(said, Said::Nothing) || said.meets(need).is_some()
         };
-        self.0.get(wanted).filter(is_of_use).cloned()
+        self.listed.get(wanted).filter(is_of_use).cloned()
     }
 
     /// Lists a body that `call` has yet to ask for.
     pub(crate) fn list(&mut self, wanted: BodyRef, call: C) -> Arc<Text<C>> {
         let said = Mutex::new(Said::Nothing);
         let text = Arc::new(Text { wanted, call, said });
+        self.posts.insert(wanted.uri.post);
         // No withdrawal would reach the one that it replaces.
-        if let Some(old) = self.0.insert(wanted, text.clone()) {
+        if let Some(old) = self.listed.insert(wanted, text.clone()) {
             let said = &mut *old.said.lock();
             if !matches!(
                 said,
@@ -92,10 +98,14 @@ impl<C> Texts<C> {
     }
 
     /// Takes what entries withdraw, before the feed's head reaches them.
-    pub(crate) fn withdraw(&mut self, is_withdrawn: impl Fn(&Withdrawal) -> bool) {
+    pub(crate) fn withdraw(&mut self, withdrawn: &HashSet<Withdrawal>) {
+        let misses = |it: &_| matches!(it, Withdrawal::Post(post) if !self.posts.contains(post));
+        if withdrawn.iter().all(misses) {
+            return;
+        }
         self.void(|text| {
             let uri = text.wanted.uri;
-            Withdrawal::of(uri.post, uri.owner).any(|it| is_withdrawn(&it))
+            Withdrawal::of(uri.post, uri.owner).any(|it| withdrawn.contains(&it))
         });
     }
 
@@ -118,6 +128,9 @@ impl<C> Texts<C> {
                 _ => is_idle,
             }
         });
+        if self.posts.len() > 2 * self.listed.len() {
+            self.posts = self.listed.keys().map(|it| it.uri.post).collect();
+        }
         self.size_bytes()
     }
 
@@ -129,11 +142,11 @@ impl<C> Texts<C> {
             } => LISTING_BYTES + body.bytes.len(),
             _ => LISTING_BYTES,
         };
-        self.0.values().map(size_bytes).sum()
+        self.listed.values().map(size_bytes).sum()
     }
 
     fn void(&mut self, is_void: impl Fn(&Arc<Text<C>>) -> bool) {
-        for (_, text) in self.0.extract_if(|_, text| is_void(text)) {
+        for (_, text) in self.listed.extract_if(|_, text| is_void(text)) {
             *text.said.lock() = Said::Void;
         }
     }
@@ -161,7 +174,7 @@ impl<C> Texts<C> {
         }
         let (came, texts) = (
             Instant::now(),
-            wanted.iter().filter_map(|it| self.0.get(it)),
+            wanted.iter().filter_map(|it| self.listed.get(it)),
         );
         for text in texts.filter(|it| is_its(&it.call)) {
             let found = answers

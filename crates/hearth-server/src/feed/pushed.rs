@@ -25,15 +25,27 @@ fn last_of(entries: &Entries) -> Seq {
 }
 
 impl Pushed {
-    /// Takes one command's entries, of which there is at least one.
-    pub(super) fn push(&self, entries: &Entries) {
+    /// Takes one command's entries, of which there is at least one. Gives how many it then holds.
+    pub(super) fn push(&self, entries: &Entries) -> Seq {
         let (copy, mut all) = (entries.clone(), self.0.lock());
         let held = all.front().map(first_of).zip(all.back().map(last_of));
         let goes_on = |(first, last)| last + 1 == first_of(entries) && last - first < MOST_ENTRIES;
         if !held.is_some_and(goes_on) {
             all.clear();
         }
+        let first = all.front().map_or(first_of(entries), first_of);
         all.push_back(copy);
+        last_of(entries) + 1 - first
+    }
+
+    pub(super) fn has_any(&self) -> bool {
+        !self.0.lock().is_empty()
+    }
+
+    /// Lets go of those up to `head`.
+    pub(super) fn forget(&self, head: Seq) {
+        let mut all = self.0.lock();
+        while all.pop_front_if(|it| last_of(it) <= head).is_some() {}
     }
 
     pub(super) fn clear(&self) {
@@ -42,8 +54,8 @@ impl Pushed {
 
     /// Lets go of those up to `head`, and gives up to `limit` after it, if the first of them is here.
     pub(super) fn after(&self, head: Seq, limit: usize) -> Option<Entries> {
-        let (mut all, mut taken) = (self.0.lock(), Entries::default());
-        while all.pop_front_if(|it| last_of(it) <= head).is_some() {}
+        self.forget(head);
+        let (all, mut taken) = (self.0.lock(), Entries::default());
         all.front().filter(|it| first_of(it) <= head + 1)?;
         let entries = all.iter().flat_map(Entries::iter);
         taken.extend(entries.skip_while(|it| it.0.seq <= head).take(limit));

@@ -300,14 +300,20 @@ impl Link {
     }
 
     /// The heads of followed groups, as far as a majority confirms them after this call, and the host's word
-    /// on them if there is a `nonce`.
+    /// on them if there is a `nonce`. The frames of any that is not `watched` may wait for the next poll.
     pub(crate) async fn poll(
         &self,
         groups: &[GroupId],
         nonce: Option<Hash>,
+        watched: &[GroupId],
     ) -> Option<(Vec<Option<Confirmed>>, Vec<ConfirmedHeads>)> {
         let _polling = self.polling.lock().await;
-        let (summaries, awake) = Default::default();
+        let (summaries, mut awake) = (Vec::new(), watched.to_vec());
+        {
+            let waiting = self.waiting.lock();
+            awake.retain(|it| waiting.groups.contains_key(it));
+        }
+        let awake = Some(awake);
         let poll = |token| {
             ClientMessage::Poll(Poll {
                 token,
