@@ -36,6 +36,8 @@ impl Client {
             session.oldest_call().map(|(_, at_ms)| at_ms),
             self.next_payment_ms(),
             session.poll_ms,
+            self.put_off_until_ms()
+                .filter(|at_ms| *at_ms > session.now_ms),
             session.nonces.due_ms(),
             self.due.first().map(|(at_ms, _)| *at_ms),
             Some(session.views.paused_ms).filter(|at_ms| *at_ms > session.now_ms),
@@ -106,9 +108,17 @@ impl Client {
         outbox.is_awaited(*now_ms)
             || *now_ms < self.awaited_until_ms
             || self.watches
+            || self
+                .put_off_until_ms()
+                .is_some_and(|at_ms| at_ms <= *now_ms)
             || outbox.pending() == 0
                 && !self.followers.is_empty()
                 && *now_ms < self.watched_until_ms
+    }
+
+    /// Its views may hold texts that were retracted during its absence, so it cannot wait for as long as a backlog can.
+    fn put_off_until_ms(&self) -> Option<u64> {
+        (self.session.link.put_off_until_ms()).filter(|_| !self.followers.is_empty())
     }
 
     /// Whether nobody waits for the connection that this socket is being dialled for. A driver may

@@ -103,9 +103,14 @@ impl Attention {
         }
     }
 
+    /// Whether nobody is looking, even if the caller needs every entry.
+    pub(super) fn is_unseen(&self, now_ms: u64) -> bool {
+        self.is_rationed && now_ms >= self.until_ms
+    }
+
     pub(crate) fn is_absent(&self, now_ms: u64) -> bool {
         // The probes of a busy group tell the host how far its readers lag.
-        self.is_rationed && !(self.is_required && self.is_busy) && now_ms >= self.until_ms
+        self.is_unseen(now_ms) && !(self.is_required && self.is_busy)
     }
 
     pub(super) fn may_set_aside(&self, now_ms: u64) -> bool {

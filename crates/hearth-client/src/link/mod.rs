@@ -59,6 +59,8 @@ const ROUND: Backoff = Backoff::new(20, 3_000);
 /// When a settled connection is lost and nobody waits for the next, that is dialled at some time within this
 /// long. A server's whole crowd loses it at once, and those who do wait should have the others to themselves.
 const SPREAD_MS: u64 = 1_000;
+/// A client that follows groups lets servers put it off for this long. It then has time to hear of a retraction.
+const PUT_OFF_MS: u64 = 8_000;
 /// Advice is followed at most this often.
 const ADVICE_MS: u64 = 30_000;
 /// So long a spell of timely answers takes back one doubling.
@@ -336,6 +338,12 @@ impl Link {
     /// Whether a server may put off this attempt.
     pub(crate) fn is_patient(&self, socket: Socket) -> bool {
         (self.attempts.iter()).any(|it| it.socket == socket && it.is_patient)
+    }
+
+    /// From when a client that follows groups must wait for its greeting, if a server is putting that off.
+    pub(crate) fn put_off_until_ms(&self) -> Option<u64> {
+        let patient = self.attempts.iter().filter(|it| it.is_patient);
+        Some(patient.filter_map(|it| it.reached_ms).min()? + PUT_OFF_MS)
     }
 
     /// Whether an attempt is open that has reached its server.

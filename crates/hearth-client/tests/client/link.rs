@@ -110,6 +110,25 @@ fn a_server_that_has_said_that_the_host_is_late_is_still_left_if_it_fails_or_lie
 }
 
 #[test]
+fn a_gap_in_a_crowds_frames_brings_no_dial_while_the_host_is_said_to_be_late() {
+    let mut world = World::following(Host::new(), Following::default());
+    let stream = |world: &mut World| {
+        for _ in 0..50 {
+            world.host.post("ann", 0, "news");
+            world.run(20);
+        }
+    };
+    stream(&mut world);
+    let late = ServerMessage::Late(hearth_core::wire::Beat { token: 0 });
+    world.client.receive(world.socket(), &late.encode());
+    stream(&mut world);
+    world.health[0] = Health::Frozen;
+    world.run(800);
+    assert_eq!(world.dials, 1);
+    assert!(world.until(|world| world.servers().len() == 2) < 2_000);
+}
+
+#[test]
 fn a_call_to_a_late_node_is_not_given_up_while_it_may_still_be_in_line() {
     let mut world = World::balanced();
     world.client.connect();

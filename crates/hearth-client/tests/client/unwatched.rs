@@ -314,3 +314,37 @@ fn a_server_that_says_that_it_has_no_such_group_is_not_late() {
     world.run(300_000);
     assert_eq!(world.dials, 1);
 }
+
+#[test]
+fn a_busy_group_whose_every_entry_is_needed_keeps_no_text_alive_either() {
+    let mut world = unwatched(Unattended::Busy);
+    world.client.require(world.host.group, true);
+    world.host.post("ann", 0, "in doubt");
+    world.read(0, None, 1);
+    world.run(30_000);
+    assert!(has_text(&world));
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Head(_) | ServerMessage::Heads(_)));
+    world.run(29_000);
+    assert!(!has_text(&world));
+}
+
+#[test]
+fn a_server_that_returns_with_texts_is_not_put_off_until_it_is_too_late_to_erase_them() {
+    let mut world = holding_a_text();
+    world.client.disconnect();
+    world.post("ann", "a backlog, for which nobody waits");
+    world.run(60_000);
+    world.puts_off = true;
+    let post = world.view().posts(0, None, 1)[0].uri.post;
+    world.host.write("ann", Action::Retract { post });
+    world.client.connect();
+    let is_kept = |it: &World| {
+        it.view()
+            .posts(0, None, 2)
+            .iter()
+            .any(|it| it.uri.post == post && it.body.is_some())
+    };
+    assert!(is_kept(&world));
+    let took_ms = world.until(|it| !is_kept(it));
+    assert!((5_000..15_000).contains(&took_ms), "{took_ms}");
+}

@@ -78,6 +78,8 @@ pub(crate) struct World {
     uplink_free_us: u64,
     /// Whether servers say that they are failing a crowd.
     pub(crate) swamped: bool,
+    /// Whether servers never get round to a caller for whom nobody waits.
+    pub(crate) puts_off: bool,
     /// Whether servers send compact frames to those who ask.
     pub(crate) compact: bool,
     /// How many such frames have arrived.
@@ -140,6 +142,7 @@ impl World {
             uplink_bytes_s: None,
             uplink_free_us: 0,
             swamped: false,
+            puts_off: false,
             compact: true,
             compact_frames: 0,
             meddler: Box::new(|_| true),
@@ -378,6 +381,7 @@ impl World {
                     continue;
                 }
                 Health::Frozen => {}
+                _ if self.puts_off && self.client.is_patient(socket) => {}
                 health => {
                     let at_ms = self.now_ms + self.delay_ms;
                     let said = self.serve(&mut line, health).into_iter();

@@ -260,6 +260,11 @@ impl Link {
                 tracing::warn!("a server sent something wrong of {group}: {invalid}");
             }
             Event::Reply { token, reply } => drop(self.calls.remove(&token)?.send(reply)),
+            // A search index has the words of the texts that the view has just given up, and ends without this.
+            Event::Doubt {
+                group,
+                is_in_doubt: true,
+            } => self.followed(group)?.unindexed = None,
             Event::Unchained { .. } | Event::Guarded { .. } | Event::Doubt { .. } => {}
         }
         None

@@ -2,6 +2,7 @@
 //!
 //! The index takes the view's entries in batches, but an erasure at once. Nothing here waits for the host, so no
 //! slow call holds an erasure up. A group with an index is always followed in full, or nothing would tell of one.
+//! If its view is so long without news that it gives up its bodies, the index is discarded too.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -262,7 +262,7 @@ mod tests {
             if why == Absent::Replaced {
                 // A second reader asks, and the entry is the revision that makes this version.
                 texts.list(body, ());
-                texts.withdraw(|it| *it == Withdrawal::Post(post));
+                texts.withdraw(&HashSet::from_iter([Withdrawal::Post(post)]));
             }
             let reader = Exclusions::new(6, true, None).admit(6, None).ok().unwrap();
             let reply = Cleared::of_texts(&listed, Need { since, tolerance }, reader);

@@ -3,8 +3,10 @@
 //! Relays do not know each other. So one that lags says by how much to a few readers, each of whom greets another,
 //! and moves only if that one states clearly less. Each who leaves has two more told. So relays that are
 //! all as busy cost each other a few handshakes a second, and one that is weaker than the rest is soon relieved.
-//! `journal/shedding.md` has the figures.
+//! Lag comes and goes on every relay of a busy host. So the one that lags states the least that it has lately had, and
+//! the other its most. Advice that nobody takes becomes rare. `journal/shedding.md` has the figures.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +17,10 @@ use super::Feeds;
 /// The lag is sampled this often, and averaged over about so many samples.
 const PERIOD: Duration = Duration::from_millis(250);
 const SAMPLES: f32 = 5.0;
+/// For so many periods it must have stood.
+const STANDING: usize = 16;
+/// After so many readers in a row were told in vain, one is told in each so many periods.
+const IN_VAIN: usize = 8;
 /// Nobody is told of less than this.
 const HARMLESS_MS: f32 = 20.0;
 /// The fewest and the most probes whose median counts.
@@ -29,22 +35,30 @@ const TOLD_AGAIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Lag {
     ms: f32,
+    /// What it was in each of the last periods.
+    recent: VecDeque<f32>,
     sampled: Instant,
     /// How much further behind than usual each reader was who has probed.
     behind: Vec<Duration>,
     /// How many more may be told in this period, and how many have left in it.
     to_tell: usize,
     left: usize,
+    /// How many were told since one last left, and how many periods have passed since one was.
+    in_vain: usize,
+    untold: usize,
 }
 
 impl Lag {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             ms: 0.0,
+            recent: [0.0; STANDING].into(),
             sampled: now,
             behind: Vec::new(),
             to_tell: 0,
             left: 0,
+            in_vain: 0,
+            untold: 0,
         }
     }
 
@@ -62,8 +76,23 @@ impl Lag {
         }
         self.ms += (sample.as_secs_f32() * 1e3 - self.ms) / SAMPLES;
         self.ms *= (1.0 - 1.0 / SAMPLES).powf(periods.floor() - 1.0);
-        self.to_tell = 1 + (2 * std::mem::take(&mut self.left)).min(probes / TOLD_PART);
+        for _ in 0..STANDING.min(periods as usize) {
+            self.recent.pop_front();
+            self.recent.push_back(self.ms);
+        }
+        self.in_vain *= usize::from(self.left == 0);
+        self.untold += periods as usize;
+        let first = usize::from(self.in_vain < IN_VAIN || self.untold >= IN_VAIN);
+        self.to_tell = first + (2 * std::mem::take(&mut self.left)).min(probes / TOLD_PART);
         self.sampled = now;
+    }
+
+    fn least_ms(&self) -> f32 {
+        self.recent.iter().copied().fold(self.ms, f32::min)
+    }
+
+    fn most_ms(&self) -> f32 {
+        self.recent.iter().copied().fold(self.ms, f32::max)
     }
 
     /// Takes a probe, and says whether its sender is to be told, if it `may_be`.
@@ -71,8 +100,10 @@ impl Lag {
         if self.behind.len() < PROBES.1 {
             self.behind.push(behind);
         }
-        let is_told = may_be && self.to_tell > 0 && self.ms > HARMLESS_MS;
-        self.to_tell -= usize::from(is_told);
+        let is_told = may_be && self.to_tell > 0 && self.least_ms() > HARMLESS_MS;
+        if is_told {
+            (self.to_tell, self.in_vain, self.untold) = (self.to_tell - 1, self.in_vain + 1, 0);
+        }
         is_told
     }
 }
@@ -82,7 +113,7 @@ impl Feeds {
     pub(crate) fn lag_ms(&self) -> u32 {
         let mut lag = self.lag.lock();
         lag.sample(|| self.walkers.take_longest_wait(), Instant::now());
-        lag.ms as u32
+        lag.most_ms() as u32
     }
 }
 
@@ -99,12 +130,13 @@ impl Advice {
 
     /// The client is in a crowd, and this much further behind than usual. Gives the lag, if it is to be told.
     pub(crate) fn on_probe(&mut self, behind: Duration) -> Option<u32> {
-        let lag_ms = self.feeds.lag_ms();
+        let mut lag = self.feeds.lag.lock();
+        lag.sample(|| self.feeds.walkers.take_longest_wait(), Instant::now());
         let may_be = self.told.is_none_or(|at| at.elapsed() > TOLD_AGAIN);
-        self.feeds.lag.lock().note(behind, may_be).then(|| {
+        lag.note(behind, may_be).then(|| {
             count!("readers_shed.told");
             self.told = Some(Instant::now());
-            lag_ms
+            lag.least_ms() as u32
         })
     }
 }
@@ -127,22 +159,31 @@ mod tests {
     /// The readers of relays that begin with 2,500 each and pay so much for a send, after half a minute.
     /// Then how many were told, how many moved, and the most who did in one period.
     fn settled<const N: usize>(sends_us: [u64; N]) -> ([usize; N], [usize; 3]) {
+        settled_by(|_, relay| sends_us[relay])
+    }
+
+    /// The same, where a send's cost is given for each period and relay.
+    fn settled_by<const N: usize>(
+        send_us: impl Fn(usize, usize) -> u64,
+    ) -> ([usize; N], [usize; 3]) {
         let mut now = Instant::now();
-        let (mut relays, mut readers) = (sends_us.map(|_| Lag::new(now)), [2500; N]);
+        let (mut relays, mut readers) = ([(); N].map(|()| Lag::new(now)), [2500; N]);
         let [mut told, mut moved, mut most] = [0; 3];
-        for _ in 0..120 {
+        for period in 0..120 {
             now += PERIOD;
             for from in 0..N {
-                let round = Duration::from_micros(sends_us[from] * readers[from] as u64);
+                let round = Duration::from_micros(send_us(period, from) * readers[from] as u64);
                 relays[from].sample(|| round, now);
             }
             for from in 0..N {
                 for _ in 0..readers[from] / 12 {
                     if relays[from].note(Duration::ZERO, true) {
                         told += 1;
-                        let (to, lag_ms) =
-                            ((from + 1 + told % (N - 1)) % N, relays[from].ms as u32);
-                        if (Lagging { lag_ms }).is_outdone_by(relays[to].ms as u32) {
+                        let (to, lag_ms) = (
+                            (from + 1 + told % (N - 1)) % N,
+                            relays[from].least_ms() as u32,
+                        );
+                        if (Lagging { lag_ms }).is_outdone_by(relays[to].most_ms() as u32) {
                             (readers[from], readers[to]) = (readers[from] - 1, readers[to] + 1);
                             relays[from].left += 1;
                         }
@@ -164,8 +205,22 @@ mod tests {
 
     #[test]
     fn relays_that_are_as_busy_as_each_other_cost_few_handshakes_and_quick_ones_none() {
-        assert_eq!(settled([100, 110]), ([2500; 2], [240, 0, 0]));
+        assert_eq!(settled([100, 110]), ([2500; 2], [40, 0, 0]));
         assert_eq!(settled([1, 7]), ([2500; 2], [0; 3]));
+    }
+
+    #[test]
+    fn lag_that_comes_and_goes_on_every_relay_moves_nobody() {
+        let send_us = |period: usize, relay: usize| {
+            if (period / 3 + relay).is_multiple_of(4) {
+                400
+            } else {
+                40
+            }
+        };
+        let (readers, [told, moved, _]) = settled_by::<4>(send_us);
+        assert_eq!((readers, moved), ([2500; 4], 0));
+        assert!(told < 100, "{told}");
     }
 
     #[test]

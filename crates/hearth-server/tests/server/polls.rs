@@ -9,7 +9,8 @@ use hearth_core::wire::{
 use hearth_core::{Action, Seq};
 
 use crate::access::Paths;
-use crate::reader::connect;
+use crate::feeds::founded;
+use crate::reader::{Reader, after, connect};
 use crate::support::{Client, Group, Member, eventually};
 
 impl Client {
@@ -298,4 +299,42 @@ async fn a_device_that_is_revoked_elsewhere_is_told_no_head_by_a_probe_or_a_poll
         assert_eq!(ended.error, ProblemCode::Forbidden);
     });
     join_all(polls).await;
+}
+
+#[tokio::test]
+async fn a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed() {
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    let mut frames_of_ten_posts = async |reader: &mut Reader| {
+        eventually("it rests", async || {
+            reader.client.rest().await.0.then_some(())
+        })
+        .await;
+        let mut last = 0;
+        for _ in 0..10 {
+            last = writer.post(&owner, group, b"unseen").await.1;
+        }
+        reader.client.rest().await;
+        let mut frames = 0;
+        loop {
+            if let ServerMessage::Frame(it) = reader.client.receive().await.expect("still open") {
+                frames += 1;
+                if it.header.unverified().unwrap().last == last {
+                    return frames;
+                }
+            }
+        }
+    };
+    // The node hears that nobody watches with the second poll, and a pump's tick may split the posts.
+    let are_together = async || (frames_of_ten_posts(&mut reader).await == 1).then_some(());
+    eventually("one frame has them all", are_together).await;
+
+    let (post, _) = writer.post(&owner, group, b"regretted").await;
+    let (_, seq) = writer.act(&owner, group, Action::Retract { post }).await;
+    let mut newcomer = Reader::start(relay.address(), after(group, seq - 2)).await;
+    assert_eq!(newcomer.head().await, seq);
+    newcomer.reach(seq).await;
+    let (_, seq) = writer.post(&owner, group, b"seen").await;
+    newcomer.reach(seq).await;
 }

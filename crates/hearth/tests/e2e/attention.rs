@@ -1,5 +1,7 @@
 //! A busy group that nobody is looking at is set aside, and all that its server owes still gets done.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use hearth_core::{Action, Device, EditId};
 
 use crate::harness::{Cli, Dev, Fields, Tab, Tap, Writer, eventually};
@@ -199,4 +201,35 @@ fn a_post_by_name_goes_to_the_channel_that_has_just_taken_the_name() {
         member.post(group, round);
         assert_eq!(owner.texts(group), [round]);
     }
+}
+
+#[test]
+fn a_search_index_gives_up_its_words_when_a_server_talks_and_brings_no_news() {
+    static IS_WITHHELD: AtomicBool = AtomicBool::new(false);
+    // A message of an unknown kind is ignored.
+    let withhold_heads = |frame: &mut [u8]| {
+        if let Some(at) =
+            memchr::memmem::find(frame, b"#head").filter(|_| IS_WITHHELD.load(Relaxed))
+        {
+            frame[at + 1] = b'x';
+        }
+    };
+    let mut dev = Dev::start();
+    let ((owner, _), (member, _tap)) = (dev.members(), lone_home_with(&mut dev, withhold_heads));
+    let group = &owner.found_with(&[&member]);
+    owner.post(group, "doubtedword");
+    let finds = || {
+        member
+            .fresh(&["search", group, "--all", "doubtedword"])
+            .column("posts", "text")
+    };
+    assert_eq!(finds(), ["doubtedword"]);
+    eventually("it is indexed", || {
+        !dev.files_holding("lone/search", "doubtedword").is_empty()
+    });
+
+    IS_WITHHELD.store(true, Relaxed);
+    dev.until_erased("lone", "doubtedword");
+    IS_WITHHELD.store(false, Relaxed);
+    eventually("it is found again", || finds() == ["doubtedword"]);
 }
