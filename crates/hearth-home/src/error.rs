@@ -1,9 +1,10 @@
 //! Why the personal server did not do what it was asked.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// A refusal or a failure. Each message names the cause and the fix.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(tag = "error", content = "message", rename_all = "snake_case")]
 pub enum Error {
     /// The request is malformed or past a limit.

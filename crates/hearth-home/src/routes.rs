@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
 use futures_util::{FutureExt, StreamExt};
-use hearth_core::Hash;
+use hearth_core::{Did, GroupId, Hash};
 use serde::Serialize;
 
 use crate::Error;
@@ -41,7 +41,7 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .member(|app, me, _: WhoAmI| async move { Ok(app.members.identity(&me)) })
         .member(|app, me, _: MakeWebLink| async move { app.web_link(&me).await })
         .member(|app, me, _: SignOut| async move { app.sign_out(&me).await })
-        .member(|app, me, it: CreateToken| async move { app.create_token(&me, it.name).await })
+        .member(|app, me, it: CreateToken| async move { app.create_token(&me, it).await })
         .member(|app, me, it: RevokeToken| async move { app.revoke_token(&me, it.name).await })
         .member(|app, me, _: ListTokens| async move { app.tokens(&me).await })
         .member(|app, me, it: Block| async move { app.block(&me, it).await })
@@ -258,8 +258,11 @@ async fn authorize(
     // A stranger's input is never read. A member's can be held back until their token has ended, so
     // that is judged again.
     let (mut head, body) = request.into_parts();
-    identify(&app, &mut head).await?;
-    let body = whole(body).await?;
+    let confined = identify(&app, &mut head).await?;
+    let mut body = whole(body).await?;
+    if let Some(confined) = confined {
+        body = app.confine(confined, method_of(&head), &body).await?.into();
+    }
     let entering = app.before_calling(method_of(&head)).await;
     identify(&app, &mut head).await?;
     let response = next.run(Request::from_parts(head, body.into()));
@@ -276,21 +279,25 @@ fn method_of(head: &Parts) -> &str {
     head.uri.path().trim_start_matches("/api/")
 }
 
-/// Names in a request the member whom its token acts for, if that token may call the method.
+/// Names in a request the member whom its token acts for, if that token may call the method. Gives that
+/// member and the token's group, if it is for only one.
 #[expect(clippy::expect_used, reason = "a DID is plain ASCII")]
-async fn identify(app: &App, head: &mut Parts) -> Result<(), Error> {
+async fn identify(app: &App, head: &mut Parts) -> Result<Option<(Did, GroupId)>, Error> {
     let (method, token) = (method_of(head), bearer(&head.headers).unwrap_or_default());
     let hash = digest(token);
-    let did = if let Some(member) = app.caller(token, method).await? {
-        member.did
-    } else if let Some(did) = app.app_member(hash).await? {
+    let (did, group) = if let Some(member) = app.caller(token, method).await? {
+        (member.did, None)
+    } else if let Some((did, limits)) = app.app_member(hash).await? {
         if head.extensions.get::<KnownMethod>().is_none() {
             return Err(no_such_method());
         }
-        if !APP_METHODS.contains(&method) {
+        let Some((used, _)) = app_method(method) else {
             return Err(Error::Forbidden(
                 "a member's token cannot do this; use the command line".into(),
             ));
+        };
+        if limits.read_only && used != Use::Reads {
+            return Err(Error::Forbidden("this token can only read".into()));
         }
         if app.site.has_proxy() && head.extensions.get() != Some(&Way::Proxy) {
             let origin = app.site.origin();
@@ -299,7 +306,7 @@ async fn identify(app: &App, head: &mut Parts) -> Result<(), Error> {
             )));
         }
         head.extensions.insert(AppToken(hash));
-        did
+        (did, limits.group)
     } else {
         return Err(Error::Unauthorized(
             "the credential is missing or wrong; send the token in api.json, in the personal \
@@ -307,9 +314,9 @@ async fn identify(app: &App, head: &mut Parts) -> Result<(), Error> {
                 .into(),
         ));
     };
-    let did = did.as_str().parse().expect("a DID is plain ASCII");
-    head.headers.insert(MEMBER_HEADER, did);
-    Ok(())
+    let named = did.as_str().parse().expect("a DID is plain ASCII");
+    head.headers.insert(MEMBER_HEADER, named);
+    Ok(group.map(|group| (did, group)))
 }
 
 async fn whole(body: Body) -> Result<Bytes, Error> {

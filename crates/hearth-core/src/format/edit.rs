@@ -215,6 +215,7 @@ pub enum Action {
 
 /// How a group presents itself, and whom it lets in.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
     /// The group's name.
@@ -254,6 +255,7 @@ impl Content {
 
 /// What a role is called and what its holders may do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(deny_unknown_fields)]
 pub struct RoleSpec {
     /// The role's name.
@@ -266,6 +268,7 @@ pub struct RoleSpec {
 
 /// Something that only the owner and the holders of a role may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Permission {
     /// Change the profile and the door.

@@ -12,6 +12,8 @@ pub mod invalid;
 pub mod key;
 pub mod record;
 pub mod run;
+#[cfg(feature = "schema")]
+mod schema;
 pub mod seen;
 pub mod signed;
 pub mod trust;

@@ -23,6 +23,7 @@ pub struct Door {
 
 /// Someone who asked to join.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct JoinRequest {
     /// Who they are.
     pub did: Did,

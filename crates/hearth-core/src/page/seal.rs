@@ -70,6 +70,7 @@ pub struct Waivers {
 
 /// One of those, as it is named to people: by a DID or an edit's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(untagged)]
 pub enum Waiver {
     /// A member.

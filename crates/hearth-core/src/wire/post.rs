@@ -9,6 +9,7 @@ use crate::{Blob, Cid, EditId, Page, PageKey, PostAt, PostUri, Seq, limits};
 
 /// Whether a post's body can be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum PostStatus {
     /// The body is here, and matches its CID.
@@ -35,6 +36,7 @@ impl PostStatus {
 
 /// How many members give one reaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
 pub struct ReactionCount {
     /// The reaction.
     pub emoji: String,

@@ -1,10 +1,11 @@
 //! Files that belong to posts.
 
 use hearth_core::{Attachment, Blob, PostUri, Record};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// A file. Its name and type are a member's words: the name is no path, and the type may be a lie.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct File {
     /// Its name.
     pub name: String,
@@ -20,7 +21,7 @@ pub struct File {
 }
 
 /// An attachment that was asked for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Fetched {
     /// The file.
     #[serde(flatten)]
@@ -31,7 +32,7 @@ pub struct Fetched {
 }
 
 /// An attachment as it is listed under its post.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FileInfo {
     /// Its name.
     pub name: String,
@@ -54,7 +55,7 @@ impl FileInfo {
 }
 
 /// Asks for one of a post's attachments.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GetAttachment {
     /// The post's group, if this server may never have seen the post.
     pub group: Option<String>,

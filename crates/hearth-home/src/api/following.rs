@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use hearth_core::{Did, EditId, GroupId, PostUri, Seq};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{NewEntry, Update};
@@ -13,7 +14,7 @@ use crate::clock::now_us;
 pub(crate) const STALE_LAG: Duration = Duration::from_secs(5);
 
 /// One line of a `follow` stream.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Line {
     /// What it tells.
     #[serde(flatten)]
@@ -41,7 +42,7 @@ pub struct Dated {
 }
 
 /// Asks what has been withdrawn from a group that is being followed, after one entry.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListWithdrawals {
     /// The group's id.
     pub group: GroupId,
@@ -52,7 +53,7 @@ pub struct ListWithdrawals {
 }
 
 /// What may no longer be shown.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Withdrawals {
     /// The epoch that was asked about.
     pub epoch: u32,
@@ -63,7 +64,7 @@ pub struct Withdrawals {
 }
 
 /// One withdrawal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Withdrawal {
     /// Its owner retracted this post.

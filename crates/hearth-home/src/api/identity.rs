@@ -1,14 +1,15 @@
 //! Members, their keys and their devices.
 
 use hearth_core::{Did, PublicKey};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Asks who is acting. A server with no member makes its first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct WhoAmI {}
 
 /// A member who lives on this server.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Identity {
     /// Their name everywhere.
     pub did: Did,
@@ -21,7 +22,7 @@ pub struct Identity {
 }
 
 /// Brings a member to this server.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct AddMember {
     /// Their name on this server.
     pub name: String,
@@ -30,7 +31,7 @@ pub struct AddMember {
 }
 
 /// Where a member's identity comes from.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Origin {
     /// A new root key.
@@ -42,58 +43,58 @@ pub enum Origin {
 }
 
 /// Asks for the members who live on this server.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListResidents {}
 
 /// The members who live on this server.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Residents {
     /// Oldest first.
     pub members: Vec<Identity>,
 }
 
 /// Asks for the root key, as a recovery phrase.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ShowPhrase {}
 
 /// A root key.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct Phrase {
     /// 24 words.
     pub phrase: String,
 }
 
 /// Asks whether the member would outlast the loss of this server.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CheckPhrase {}
 
 /// Where a member's root key may be.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PhraseState {
     /// Whether the key is here and its phrase has never been shown.
     pub only_here: bool,
 }
 
 /// Erases the root key from this server.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct RemoveRootKey {
     /// The recovery phrase, to show that the member has it.
     pub phrase: String,
 }
 
 /// Makes a device key on this server, for a member's root key to grant.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct RequestDevice {}
 
 /// A device key that waits for its grant.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DeviceRequest {
     /// The public key.
     pub key: PublicKey,
 }
 
 /// Lets another server's key sign for the member.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct GrantDevice {
     /// The key.
     pub key: PublicKey,
@@ -104,22 +105,22 @@ pub struct GrantDevice {
 }
 
 /// What the other server needs. It is no secret: only the holder of the device key can use it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DeviceGrant {
     /// The member, the key and the root key's signature, as one word.
     pub grant: String,
 }
 
 /// Asks for the member's devices that this server knows of.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListDevices {}
 
 /// Searches the logs of the member's groups for devices that this server does not know of.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FindDevices {}
 
 /// A member's devices.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Devices {
     /// This server's key.
     pub this: PublicKey,
@@ -131,7 +132,7 @@ pub struct Devices {
 }
 
 /// One device.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct KnownDevice {
     /// Its key.
     pub key: PublicKey,
@@ -149,7 +150,7 @@ impl KnownDevice {
 }
 
 /// Revokes a device key in every group that the member has had to do with.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct RevokeDevice {
     /// The key.
     pub key: PublicKey,
@@ -158,11 +159,11 @@ pub struct RevokeDevice {
 }
 
 /// Asks for the retractions that a revoked device signed, and that no other has signed since.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListRetractions {}
 
 /// Signs those retractions again, or stops offering them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct DecideRetractions {
     /// Whether to sign them.
     pub sign: bool,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hearth_client::Network;
 use hearth_client::replay::Request;
 use hearth_core::{Blob, Device, Did, GroupId, PublicKey, Signature};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -13,14 +14,14 @@ use crate::fence::Fence;
 use crate::keys::KeyFiles;
 
 /// Asks how to read a group's log from its host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct LocateLog {
     /// The group.
     pub group: String,
 }
 
 /// A group's host, and the device that may read there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct LogLocation {
     /// The group's id.
     pub group: GroupId,
@@ -34,6 +35,7 @@ pub struct LogLocation {
     pub roots: Option<Blob>,
     /// What the servers' greetings are checked against.
     #[serde(default)]
+    #[schemars(with = "serde_json::Value")]
     pub vetting: hearth_client::Vetting,
     /// If the servers came from an invite, the only private networks in which they may be dialled.
     #[serde(default)]

@@ -12,6 +12,8 @@ mod identity;
 mod log;
 mod moderation;
 mod notifying;
+#[cfg(test)]
+mod openapi;
 mod peers;
 mod reading;
 mod records;
@@ -63,6 +65,11 @@ macro_rules! methods {
             const NAME: &str = $name;
             type Output = $output;
         })*
+
+        #[cfg(test)]
+        fn describe_methods(document: &mut openapi::Document) {
+            $(document.add::<$input, $output>();)*
+        }
 
         #[test]
         fn the_reference_has_every_method() {

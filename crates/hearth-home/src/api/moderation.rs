@@ -2,19 +2,20 @@
 
 use hearth_core::page::JoinRequest;
 use hearth_core::{Did, Effect, Seq};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::AsOf;
 
 /// Asks who waits to be let into a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListRequests {
     /// The group.
     pub group: String,
 }
 
 /// Requests to join.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Requests {
     /// How current this is.
     #[serde(flatten)]
@@ -24,7 +25,7 @@ pub struct Requests {
 }
 
 /// Asks for a group's newest acts of moderation, or the newest before an entry.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListAudit {
     /// The group.
     pub group: String,
@@ -35,7 +36,7 @@ pub struct ListAudit {
 }
 
 /// Part of an audit log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Audit {
     /// How current this is.
     #[serde(flatten)]
@@ -47,7 +48,7 @@ pub struct Audit {
 }
 
 /// One act of moderation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct AuditEntry {
     /// Its entry's number.
     pub seq: Seq,
@@ -60,5 +61,6 @@ pub struct AuditEntry {
     /// What they did, in words.
     pub summary: String,
     /// What changed.
+    #[schemars(with = "serde_json::Value")]
     pub effect: Effect,
 }

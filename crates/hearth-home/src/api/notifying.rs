@@ -1,12 +1,15 @@
 //! What a member has not read, and what they want to be told of. Neither leaves this server.
 
 use hearth_core::EditId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::AsOf;
 
 /// Which of a channel's unread posts call for a member's attention, by a badge and by a notification alike.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema, clap::ValueEnum,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum NotifyLevel {
     /// Every post.
@@ -19,7 +22,7 @@ pub enum NotifyLevel {
 }
 
 /// Sets that for one channel.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SetNotify {
     /// The group's id or name.
     pub group: String,
@@ -30,14 +33,14 @@ pub struct SetNotify {
 }
 
 /// Asks what the web app's badges show for a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListUnread {
     /// The group's id or name.
     pub group: String,
 }
 
 /// What is unread in a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct UnreadChannels {
     /// How current this is. It is also stale if some posts could not be looked at in time.
     #[serde(flatten)]
@@ -47,7 +50,7 @@ pub struct UnreadChannels {
 }
 
 /// What is unread in one channel. Counting may stop at 100.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct UnreadChannel {
     /// The edit that created it.
     pub id: EditId,

@@ -2,12 +2,13 @@
 
 pub use hearth_client::peer::Tally;
 use hearth_core::{Did, PublicKey};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::Identity;
 
 /// Makes a code that lets one other server become the member's device.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct OfferPairing {
     /// How long the code is good.
     pub lasts_ms: u64,
@@ -18,14 +19,14 @@ pub struct OfferPairing {
 }
 
 /// A pairing code. Whoever uses it first can sign as the member.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct Pairing {
     /// A secret, and where this server listens.
     pub code: String,
 }
 
 /// Brings the member who made a code to this server, with all that is theirs.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct AcceptPairing {
     /// The code.
     pub code: String,
@@ -34,7 +35,7 @@ pub struct AcceptPairing {
 }
 
 /// The member who is now here too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Paired {
     /// Who they are.
     #[serde(flatten)]
@@ -44,54 +45,54 @@ pub struct Paired {
 }
 
 /// Asks what a fellow member needs to add this server as a peer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GetPeerAddress {}
 
 /// Where the member's server listens for peers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PeerAddress {
     /// `KEY@HOST:PORT`.
     pub address: String,
 }
 
 /// Syncs with a server, now and from now on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct AddPeer {
     /// `KEY@HOST:PORT`.
     pub address: String,
 }
 
 /// Stops dialling a peer that was added or paired, or waiting for a device that dials.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct RemovePeer {
     /// Its key.
     pub key: PublicKey,
 }
 
 /// Asks for the member's peers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListPeers {}
 
 /// Syncs with the member's peers now.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SyncPeers {}
 
 /// Waits for a new sync with each of the member's devices that dial this server, and that it cannot dial.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct AwaitDevices {
     /// How long to wait at most.
     pub wait_ms: u32,
 }
 
 /// How that wait ended.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct AwaitedDevices {
     /// Those with which none has ended well. They may hold records that this server lacks.
     pub unsynced: Vec<PublicKey>,
 }
 
 /// A member's peers.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PeerList {
     /// The peers.
     pub peers: Vec<PeerInfo>,
@@ -104,7 +105,7 @@ pub struct PeerList {
 }
 
 /// One peer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PeerInfo {
     /// `KEY@HOST:PORT`.
     pub address: String,
@@ -117,7 +118,7 @@ pub struct PeerInfo {
 }
 
 /// How a server comes to be a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerKind {
     /// It is another of the member's own.
@@ -129,7 +130,7 @@ pub enum PeerKind {
 }
 
 /// One attempt to sync.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Meeting {
     /// When it ended, in milliseconds since 1970.
     pub time: u64,
@@ -137,6 +138,7 @@ pub struct Meeting {
     pub took_us: u64,
     /// What was done.
     #[serde(flatten)]
+    #[schemars(with = "std::collections::BTreeMap<String, u64>")]
     pub tally: Tally,
     /// Why it ended early.
     pub error: Option<String>,

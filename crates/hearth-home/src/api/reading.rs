@@ -4,15 +4,16 @@
 use hearth_core::page::{Seal, Waiver};
 use hearth_core::wire::{PostStatus, ReactionCount};
 use hearth_core::{
-    Cid, Did, EditId, Entry, GroupId, MemberNo, PostUri, Profile, PublicKey, RoleSpec, Seq,
+    Cid, Did, EditId, Effect, Entry, GroupId, MemberNo, PostUri, Profile, PublicKey, RoleSpec, Seq,
     Standing,
 };
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{EditState, FileInfo};
 
 /// How current a reply is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AsOf {
     /// The last entry that the view holds.
     pub seq: Seq,
@@ -37,11 +38,11 @@ impl AsOf {
 }
 
 /// Asks how the server is doing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GetStatus {}
 
 /// How the server is doing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ServerStatus {
     /// The acting member.
     pub did: Did,
@@ -73,18 +74,18 @@ pub struct ServerStatus {
 }
 
 /// Asks for the groups that the member has joined, written to or read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListGroups {}
 
 /// Groups.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Groups {
     /// By name.
     pub groups: Vec<GroupSummary>,
 }
 
 /// One of the member's groups.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GroupSummary {
     /// Its id.
     pub group: GroupId,
@@ -98,19 +99,19 @@ pub struct GroupSummary {
 }
 
 /// Asks for the host's public groups.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FindGroups(pub hearth_core::wire::call::ListGroups);
 
 /// Stops following a group that the member never joined, and drops their pending edits to it if
 /// the host knows of no such group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ForgetGroup {
     /// The group.
     pub group: String,
 }
 
 /// Has the member's root key vouch for this device, and report to a group's seal.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct ConfirmOwner {
     /// The group.
     pub group: String,
@@ -119,14 +120,14 @@ pub struct ConfirmOwner {
 }
 
 /// Asks for a group's profile, channels, roles and invites.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ShowGroup {
     /// The group.
     pub group: String,
 }
 
 /// A group's profile, channels, roles and invites.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GroupInfo {
     /// Its id.
     pub group: GroupId,
@@ -155,7 +156,7 @@ pub struct GroupInfo {
 }
 
 /// A group's seal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SealInfo {
     /// Whether the owner or the operator has ended it, so that it only withholds posts.
     pub ended: bool,
@@ -164,7 +165,7 @@ pub struct SealInfo {
 }
 
 /// Something that a seal waits for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Wanted {
     /// What to waive it by.
     pub name: Waiver,
@@ -195,7 +196,7 @@ impl SealInfo {
 }
 
 /// A channel.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ChannelInfo {
     /// The edit that created it.
     pub id: EditId,
@@ -210,7 +211,7 @@ pub struct ChannelInfo {
 }
 
 /// A role.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct RoleInfo {
     /// The edit that created it.
     pub id: EditId,
@@ -220,7 +221,7 @@ pub struct RoleInfo {
 }
 
 /// An invite, without its secret.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct InviteInfo {
     /// The edit that created it.
     pub id: EditId,
@@ -233,7 +234,7 @@ pub struct InviteInfo {
 }
 
 /// Asks for those who ever joined or were banned from a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListMembers {
     /// The group.
     pub group: String,
@@ -244,7 +245,7 @@ pub struct ListMembers {
 }
 
 /// Asks for those of them whose display name or DID has all of some words, in any case and with any accents.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FindMembers {
     /// The group.
     pub group: String,
@@ -258,7 +259,7 @@ pub struct FindMembers {
 }
 
 /// Members, by number.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Members {
     /// How current this is.
     #[serde(flatten)]
@@ -270,7 +271,7 @@ pub struct Members {
 }
 
 /// One member of a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct MemberInfo {
     /// Who they are.
     pub did: Did,
@@ -287,7 +288,7 @@ pub struct MemberInfo {
 }
 
 /// Asks for a group's pinned lists.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListPins {
     /// The group.
     pub group: String,
@@ -296,7 +297,7 @@ pub struct ListPins {
 }
 
 /// Pinned lists.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Pins {
     /// How current this is.
     #[serde(flatten)]
@@ -306,7 +307,7 @@ pub struct Pins {
 }
 
 /// One pinned list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PinnedList {
     /// Its name.
     pub name: String,
@@ -317,7 +318,7 @@ pub struct PinnedList {
 }
 
 /// Asks for the newest posts of a channel, or the newest before an index.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Read {
     /// The group.
     pub group: String,
@@ -330,7 +331,7 @@ pub struct Read {
 }
 
 /// Consecutive posts of a channel.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Timeline {
     /// How current this is.
     #[serde(flatten)]
@@ -344,7 +345,7 @@ pub struct Timeline {
 }
 
 /// A post as it is shown.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Post {
     /// Its address.
     pub uri: PostUri,
@@ -380,7 +381,7 @@ pub struct Post {
 }
 
 /// A post that is still in its author's outbox.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PendingPost {
     /// Its edit.
     #[serde(flatten)]
@@ -392,7 +393,7 @@ pub struct PendingPost {
 }
 
 /// Asks for a group's entries as they come. The reply is one [`Line`](super::Line) on each line.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Follow {
     /// The group.
     pub group: String,
@@ -412,7 +413,7 @@ pub struct Follow {
 }
 
 /// News of a followed group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Update {
     /// The stream begins, or the view turns stale or fresh.
@@ -450,7 +451,7 @@ impl From<AsOf> for Update {
 }
 
 /// An entry, with what it takes to show it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct NewEntry {
     /// Its number.
     pub seq: Seq,
@@ -458,10 +459,21 @@ pub struct NewEntry {
     pub time: u64,
     /// Who made it.
     pub author: Did,
+    /// What it does.
+    #[serde(default)]
+    pub kind: Kind,
     /// The name of its channel, if it has one.
     pub channel: Option<String>,
+    /// That channel's id, which outlasts a change of name.
+    pub channel_id: Option<EditId>,
     /// The post that it makes, revises or retracts.
     pub uri: Option<PostUri>,
+    /// The post that a new post replies to, if that could be looked up.
+    pub parent: Option<PostUri>,
+    /// The emoji of a reaction.
+    pub emoji: Option<String>,
+    /// The member who joins or leaves.
+    pub member: Option<Did>,
     /// The post that it reacts to, pins, unpins, hides or shows again, if that could be looked up.
     pub subject: Option<PostUri>,
     /// The text that it brings.
@@ -473,23 +485,81 @@ pub struct NewEntry {
     pub attachments: Vec<FileInfo>,
     /// What its author did, in words.
     pub summary: String,
-    /// What it changes.
-    pub effect: hearth_core::Effect,
+    /// What it changes, in the terms of the protocol.
+    #[schemars(with = "serde_json::Value")]
+    pub effect: Effect,
+}
+
+/// What an entry does, as far as most programs care. A later release may name more of the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// It makes the post `uri`.
+    Post,
+    /// It gives the post `uri` a new text.
+    Revise,
+    /// It retracts the post `uri`.
+    Retract,
+    /// It adds `emoji` to the post `subject`.
+    React,
+    /// It takes that back.
+    Unreact,
+    /// It hides the post `subject`.
+    Hide,
+    /// It shows that again.
+    Unhide,
+    /// `member` is now in the group.
+    Join,
+    /// `member` has left, or was removed or banned.
+    Leave,
+    /// It does something else, which `summary` and `effect` tell.
+    #[default]
+    #[serde(other)]
+    Other,
+}
+
+impl Kind {
+    fn of(effect: &Effect) -> Self {
+        const IN: Option<Standing> = Some(Standing::Active);
+        match effect {
+            Effect::Post(_) => Self::Post,
+            Effect::Revise(_) => Self::Revise,
+            Effect::Retract { .. } => Self::Retract,
+            Effect::React(it) if it.on => Self::React,
+            Effect::React(_) => Self::Unreact,
+            Effect::Hide { on: true, .. } => Self::Hide,
+            Effect::Hide { on: false, .. } => Self::Unhide,
+            Effect::Standing { from, to, .. } if *from != IN && Some(*to) == IN => Self::Join,
+            Effect::Standing { from, to, .. } if *from == IN && Some(*to) != IN => Self::Leave,
+            _ => Self::Other,
+        }
+    }
 }
 
 impl NewEntry {
     /// The entry, without what it takes a view to tell.
     pub(crate) fn of(entry: &Entry) -> Self {
         let post = match entry.effect {
-            hearth_core::Effect::Retract { post, .. } => Some(post),
+            Effect::Retract { post, .. } => Some(post),
             _ => entry.content().map(|(post, _)| post),
         };
-        let owner = entry.author;
+        let (owner, kind) = (entry.author, Kind::of(&entry.effect));
         Self {
             seq: entry.seq,
             time: entry.time_ms,
             author: owner,
+            kind,
             channel: None,
+            channel_id: None,
+            parent: None,
+            emoji: match &entry.effect {
+                Effect::React(reaction) => Some(reaction.emoji.clone()),
+                _ => None,
+            },
+            member: match entry.effect {
+                Effect::Standing { did, .. } if kind != Kind::Other => Some(did),
+                _ => None,
+            },
             uri: post.map(|post| PostUri { owner, post }),
             subject: None,
             text: None,

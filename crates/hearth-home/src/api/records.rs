@@ -3,26 +3,27 @@
 use hearth_core::{
     Attestation, Blob, Cid, Did, EditId, GroupId, PublicKey, Seq, Signature, Signed, Verdict,
 };
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{EditState, KnownDevice};
 
 /// Asks for everything that the member wrote and has not retracted.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ListRecords {
     /// Only in this group.
     pub group: Option<String>,
 }
 
 /// Records, oldest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Records {
     /// The records.
     pub records: Vec<OwnRecord>,
 }
 
 /// One version of one of the member's posts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct OwnRecord {
     /// The edit that carries it.
     #[serde(flatten)]
@@ -34,14 +35,14 @@ pub struct OwnRecord {
 }
 
 /// Asks for all that is the member's, but for secret keys, a few megabytes at a time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Export {
     /// The `next` of the last reply.
     pub from: Option<u64>,
 }
 
 /// Part of an export, in the order that it is to be imported.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Archive {
     /// The items. A file holds one on each line.
     pub items: Vec<Item>,
@@ -50,7 +51,7 @@ pub struct Archive {
 }
 
 /// One line of an export.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Item {
@@ -74,6 +75,7 @@ pub enum Item {
     /// that it was written behind. `proofs` are the host's of its verdict, unless an earlier line has them. `text` is only for people to read.
     Edit {
         run: Blob,
+        #[schemars(with = "Option<serde_json::Value>")]
         verdict: Option<Verdict>,
         refusal: Option<String>,
         body: Option<Blob>,
@@ -87,6 +89,7 @@ pub enum Item {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         guards: Vec<EditId>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        #[schemars(with = "Vec<serde_json::Value>")]
         proofs: Vec<Signed<Attestation>>,
         text: Option<String>,
     },
@@ -107,14 +110,14 @@ pub enum Item {
 }
 
 /// Adds part of an export to what this server holds. Doing so twice changes nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Import {
     /// The export's first line, and then some of its others.
     pub items: Vec<Item>,
 }
 
 /// What an import added.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Imported {
     /// Edits that were not here.
     pub edits: u64,
@@ -123,7 +126,7 @@ pub struct Imported {
 }
 
 /// Takes up a group of the member's, and fetches from the host the records that this server lacks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FetchRecords {
     /// The group's id.
     pub group: GroupId,
@@ -133,7 +136,7 @@ pub struct FetchRecords {
 }
 
 /// What was fetched of the member's posts in one stretch of a log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FetchedRecords {
     /// The posts whose current text and files have come.
     pub records: u64,

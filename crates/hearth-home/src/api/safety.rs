@@ -1,10 +1,11 @@
 //! Blocking people, and reporting posts. Neither is an edit, so neither leaves this server.
 
 use hearth_core::{Did, EditId, GroupId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Keeps someone's posts and mentions out of the member's web app and notifications, or ends that.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Block {
     /// Who.
     pub member: Did,
@@ -13,7 +14,7 @@ pub struct Block {
 }
 
 /// Puts a post before those moderators of its group who are members of this server.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct ReportPost {
     /// The group.
     pub group: GroupId,
@@ -24,7 +25,7 @@ pub struct ReportPost {
 }
 
 /// Takes a report out of the queue. It takes the permission `hide`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct CloseReport {
     /// The group.
     pub group: GroupId,

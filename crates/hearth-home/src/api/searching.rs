@@ -2,6 +2,7 @@
 
 use hearth_core::wire::PostStatus;
 use hearth_core::{PostUri, Seq};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{AsOf, Post};
@@ -11,7 +12,7 @@ fn usual_limit() -> u32 {
 }
 
 /// Asks for the newest posts of a group that match a query.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SearchPosts {
     /// The group.
     pub group: String,
@@ -25,7 +26,7 @@ pub struct SearchPosts {
 }
 
 /// One page of a search's results.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct FoundPosts {
     /// How current this is.
     #[serde(flatten)]
@@ -41,7 +42,7 @@ pub struct FoundPosts {
 }
 
 /// How much of a group its index covers.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Coverage {
     /// Whether every post was searched.
     pub complete: bool,
@@ -58,7 +59,7 @@ pub struct Coverage {
 }
 
 /// A post, and where it is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PlacedPost {
     /// Its channel's name.
     pub channel: String,
@@ -68,7 +69,7 @@ pub struct PlacedPost {
 }
 
 /// Asks for one post.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GetPost {
     /// Its address.
     pub post: PostUri,
@@ -77,7 +78,7 @@ pub struct GetPost {
 }
 
 /// One post.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct OnePost {
     /// How current this is.
     #[serde(flatten)]
@@ -87,7 +88,7 @@ pub struct OnePost {
 }
 
 /// Asks for a post with its replies, and the replies to those.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct GetThread {
     /// The post's address.
     pub post: PostUri,
@@ -101,7 +102,7 @@ pub struct GetThread {
 }
 
 /// A post, and one page of the replies under it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Thread {
     /// How current this is. It is stale if replies may be lacking.
     #[serde(flatten)]

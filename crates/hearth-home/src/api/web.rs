@@ -1,6 +1,7 @@
 //! Signing in to the web app, and out of it.
 
 use hearth_core::EditId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -8,11 +9,11 @@ use super::strict::strictly;
 use super::{Resend, Write};
 
 /// Makes a link that opens the web app as the member.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct MakeWebLink {}
 
 /// A sign-in link. It works once, within a day and until the server stops, and whoever opens it acts as the member.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct WebLink {
     /// The link.
     pub link: String,
@@ -22,11 +23,11 @@ pub struct WebLink {
 }
 
 /// Ends all the member's sessions, in every browser, their unused links and their passkeys.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct SignOut {}
 
 /// Has a browser notified of mentions and replies, for as long as its session lasts, or ends that.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct SetPush {
     /// Its session's token.
     pub token: String,
@@ -35,7 +36,7 @@ pub struct SetPush {
 }
 
 /// A browser's address at its push service, with its keys in URL-safe base64.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, JsonSchema)]
 pub struct Subscription {
     /// An `https` address.
     pub endpoint: String,
@@ -46,7 +47,7 @@ pub struct Subscription {
 }
 
 /// Lets a passkey sign in as the member.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct AddPasskey {
     /// Its id, as the browser gives it.
     pub id: String,
@@ -55,29 +56,30 @@ pub struct AddPasskey {
 }
 
 /// Ends that.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct RemovePasskey {
     /// Its id.
     pub id: String,
 }
 
 /// Stops showing a rejected edit in the web app's timelines. A lost one is also abandoned.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Dismiss {
     /// The edit.
     pub edit: EditId,
 }
 
 /// Asks what the member must agree to before these requests are made together. Nothing is sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Weigh {
     /// The requests.
     pub requests: Vec<Intended>,
 }
 
 /// A request that is yet to be made.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(untagged, try_from = "Value")]
+#[schemars(!try_from)]
 pub enum Intended {
     /// Sending an edit again.
     Resend(Resend),
@@ -97,7 +99,7 @@ impl TryFrom<Value> for Intended {
 }
 
 /// What to ask a member.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Questions {
     /// Each needs a yes.
     pub questions: Vec<String>,
@@ -105,12 +107,12 @@ pub struct Questions {
 
 /// Adds a peer that is dialled only where a published address would be. A browser's member need not
 /// be the server's operator, and must not reach the operator's network through it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct AddGuardedPeer {
     /// `KEY@HOST:PORT`.
     pub address: String,
 }
 
 /// The reply of a method that has nothing to tell.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Done {}

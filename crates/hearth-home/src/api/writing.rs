@@ -3,12 +3,13 @@
 //! A group is named by its id or its name, and a channel or role by its name or its id.
 
 use hearth_core::{Did, EditId, GroupId, Permission, PostUri, Profile, RoleSpec, Seq};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::File;
 
 /// Makes an edit. The reply comes once it is synced to the server's disk, with or without a network.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Write {
     /// The group. A change that names a post or an edit can do without, and a founding has none.
     pub group: Option<String>,
@@ -17,7 +18,7 @@ pub struct Write {
 }
 
 /// A [`Write`] that is safe to repeat when its reply is lost. It is the same method.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct WriteOnce {
     /// The group, as in a [`Write`].
     pub group: Option<String>,
@@ -31,7 +32,7 @@ pub struct WriteOnce {
 ///
 /// `replaces` is the version that the member saw. If it is given, and there is a newer one, the
 /// change is refused.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Change {
@@ -148,7 +149,7 @@ pub enum Change {
 }
 
 /// The edits that one request made.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Written {
     /// The edit that was asked for, and then any that go with it.
     pub edits: Vec<EditState>,
@@ -169,7 +170,9 @@ impl From<Vec<EditState>> for Written {
 }
 
 /// Where an edit stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, clap::ValueEnum,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Status {
     /// It is in the group's log, for good.
@@ -183,7 +186,7 @@ pub enum Status {
 }
 
 /// One edit in the outbox.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EditState {
     /// Its id.
     pub id: EditId,
@@ -214,7 +217,7 @@ pub struct EditState {
 }
 
 /// Sends a rejected edit again, as a new one. That is refused once such an edit is pending or saved.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Resend {
     /// The rejected edit.
     pub edit: EditId,
@@ -226,14 +229,14 @@ pub struct Resend {
 }
 
 /// Retracts all the member's posts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct RetractAll {
     /// Only those in this group.
     pub group: Option<String>,
 }
 
 /// The retractions that are under way.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Retracting {
     /// One for each post.
     pub edits: Vec<EditState>,
@@ -246,7 +249,7 @@ pub struct Retracting {
 }
 
 /// Waits until edits are no longer pending.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Settle {
     /// The edits.
     pub edits: Vec<EditId>,
@@ -255,14 +258,14 @@ pub struct Settle {
 }
 
 /// Waits until the host has the texts and files of the member's saved posts on a majority of its disks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct PayTexts {
     /// How long to wait at most.
     pub wait_ms: u32,
 }
 
 /// What the member still owes the host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct OwedTexts {
     /// How many saved posts the host has yet to call safe.
     pub owed: u32,
@@ -272,7 +275,7 @@ pub struct OwedTexts {
 }
 
 /// Asks for the member's edits.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct ListOutbox {
     /// Only those that stand so.
     pub status: Option<Status>,
@@ -281,7 +284,7 @@ pub struct ListOutbox {
 }
 
 /// Edits, oldest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Outbox {
     /// The edits.
     pub edits: Vec<EditState>,

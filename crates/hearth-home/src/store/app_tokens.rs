@@ -1,10 +1,11 @@
 //! The hashes of the tokens with which programs act for one member.
 
-use hearth_core::{Did, Hash, Invalid};
-use rusqlite::Connection;
+use hearth_core::{Did, GroupId, Hash, Invalid};
+use rusqlite::{Connection, Row};
 
 use super::{did, execute, rows};
 use crate::Error;
+use crate::api::TokenLimits;
 
 /// The tokens that one member may have.
 const TOKENS: usize = 64;
@@ -16,6 +17,7 @@ pub(crate) fn put(
     member: &Did,
     name: &str,
     hash: Hash,
+    limits: TokenLimits,
 ) -> Result<(), Error> {
     execute(
         db,
@@ -24,24 +26,53 @@ pub(crate) fn put(
     )?;
     execute(
         db,
-        "REPLACE INTO app_tokens VALUES (?, ?, ?, ?)",
-        (hash.0, member.as_str(), name, era.0),
+        "REPLACE INTO app_tokens VALUES (?, ?, ?, ?, ?, ?)",
+        (
+            hash.0,
+            member.as_str(),
+            name,
+            era.0,
+            limits.read_only,
+            limits.group.map(|it| it.0),
+        ),
     )?;
     Ok(Invalid::within(
         "the number of your tokens",
-        names(db, era, member)?.len(),
+        all_of(db, era, member)?.len(),
         TOKENS,
     )?)
 }
 
-pub(crate) fn names(db: &Connection, era: Hash, member: &Did) -> Result<Vec<String>, Error> {
-    let sql = "SELECT name FROM app_tokens WHERE member = ? AND era = ? ORDER BY name";
-    rows(db, sql, (member.as_str(), era.0), |row| Ok(row.get(0)?))
+fn limits(row: &Row) -> Result<TokenLimits, Error> {
+    Ok(TokenLimits {
+        read_only: row.get("read_only")?,
+        group: row.get::<_, Option<_>>("only_group")?.map(GroupId),
+    })
 }
 
-pub(crate) fn member(db: &Connection, era: Hash, hash: Hash) -> Result<Option<Did>, Error> {
-    let sql = "SELECT member FROM app_tokens WHERE hash = ? AND era = ?";
-    Ok(rows(db, sql, (hash.0, era.0), |row| did(row, "member"))?.pop())
+/// The name and the limits of each of a member's tokens.
+pub(crate) fn all_of(
+    db: &Connection,
+    era: Hash,
+    member: &Did,
+) -> Result<Vec<(String, TokenLimits)>, Error> {
+    let sql = "SELECT * FROM app_tokens WHERE member = ? AND era = ? ORDER BY name";
+    rows(db, sql, (member.as_str(), era.0), |row| {
+        Ok((row.get("name")?, limits(row)?))
+    })
+}
+
+/// The member whom a token acts for, and its limits.
+pub(crate) fn member(
+    db: &Connection,
+    era: Hash,
+    hash: Hash,
+) -> Result<Option<(Did, TokenLimits)>, Error> {
+    let sql = "SELECT * FROM app_tokens WHERE hash = ? AND era = ?";
+    Ok(rows(db, sql, (hash.0, era.0), |row| {
+        Ok((did(row, "member")?, limits(row)?))
+    })?
+    .pop())
 }
 
 /// Returns whether there was such a token.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hearth_client::Client;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::BodyRef;
-use hearth_core::{Blob, Effect, Entry, GroupId, PageKey, PostAt};
+use hearth_core::{Blob, Effect, Entry, GroupId, PageKey, PostAt, PostUri};
 use tokio::time::Instant;
 
 /// How long an entry waits for a body that has been asked for in vain, since nobody may have it.
@@ -104,7 +104,8 @@ pub(super) fn look_for(client: &mut Client, group: GroupId, entries: &[&Entry]) 
 /// The entries that a listener was told without their texts, oldest first.
 #[derive(Default)]
 pub(super) struct Owed {
-    entries: VecDeque<(Entry, Instant)>,
+    /// Each with the post that it replies to, and when it was told.
+    entries: VecDeque<(Entry, Option<PostUri>, Instant)>,
     looked: Option<Instant>,
     /// Whether the host has yet to answer for any. The listener is stale meanwhile.
     pub(super) is_in_doubt: bool,
@@ -116,28 +117,35 @@ impl Owed {
     }
 
     /// Notes an entry whose text may still come. Returns `false` if there is no room for it.
-    pub(super) fn add(&mut self, entry: &Entry, late: &Late) -> bool {
+    pub(super) fn add(&mut self, entry: &Entry, parent: Option<PostUri>, late: &Late) -> bool {
         let fits = self.entries.len() < OWED;
         if fits {
-            self.entries.push_back((entry.clone(), Instant::now()));
+            self.entries
+                .push_back((entry.clone(), parent, Instant::now()));
             self.is_in_doubt |= *late == Late::Asked;
         }
         fits
     }
 
     /// Takes those whose bodies have come.
-    pub(super) fn collect(&mut self, client: &mut Client, group: GroupId) -> Vec<(Entry, Blob)> {
+    pub(super) fn collect(
+        &mut self,
+        client: &mut Client,
+        group: GroupId,
+    ) -> Vec<(Entry, Option<PostUri>, Blob)> {
         if self.is_empty() || self.looked.is_some_and(|at| at.elapsed() < LOOK_PERIOD) {
             return Vec::new();
         }
-        let entries = Vec::from_iter(self.entries.iter().map(|(entry, _)| entry));
+        let entries = Vec::from_iter(self.entries.iter().map(|(entry, ..)| entry));
         let (found, mut came) = (look_for(client, group, &entries), Vec::new());
         (self.looked, self.is_in_doubt) = (Some(Instant::now()), found.contains(&Late::Asked));
-        for ((entry, told), late) in std::mem::take(&mut self.entries).into_iter().zip(found) {
+        for ((entry, parent, told), late) in
+            std::mem::take(&mut self.entries).into_iter().zip(found)
+        {
             match late {
-                Late::Here(body) => came.push((entry, body)),
+                Late::Here(body) => came.push((entry, parent, body)),
                 Late::Nowhere if told.elapsed() > OWED_PATIENCE => {}
-                Late::Asked | Late::Nowhere => self.entries.push_back((entry, told)),
+                Late::Asked | Late::Nowhere => self.entries.push_back((entry, parent, told)),
                 Late::Gone => {}
             }
         }

@@ -1,7 +1,7 @@
 //! Making, ending and checking the tokens of bots and apps.
 
 use crate::Error;
-use crate::api::{NewToken, Tokens};
+use crate::api::{CreateToken, NewToken, TokenLimits, Tokens};
 use crate::members::Member;
 use crate::store::app_tokens;
 use crate::web::App;
@@ -11,8 +11,18 @@ impl App {
     pub(crate) async fn create_token(
         &self,
         member: &Member,
-        name: String,
+        request: CreateToken,
     ) -> Result<NewToken, Error> {
+        let CreateToken {
+            name,
+            read_only,
+            group,
+        } = request;
+        let group = match group {
+            Some(text) => Some(self.views.group_named(member, &text).await?),
+            None => None,
+        };
+        let limits = TokenLimits { read_only, group };
         Invalid::within("a token's name in bytes", name.len(), limits::NAME_BYTES)?;
         let (did, era, token) = (
             member.did,
@@ -21,7 +31,7 @@ impl App {
         );
         let hash = Hash::of(&[token.as_bytes()]);
         self.db
-            .write(move |db| app_tokens::put(db, era, &did, &name, hash))
+            .write(move |db| app_tokens::put(db, era, &did, &name, hash, limits))
             .await?;
         let lasts = self.site.has_proxy();
         Ok(NewToken { token, lasts })
@@ -47,15 +57,20 @@ impl App {
 
     pub(crate) async fn tokens(&self, member: &Member) -> Result<Tokens, Error> {
         let (did, era) = (member.did, self.site.era());
-        let tokens = self
+        let all = self
             .db
-            .read(move |db| app_tokens::names(db, era, &did))
+            .read(move |db| app_tokens::all_of(db, era, &did))
             .await?;
-        Ok(Tokens { tokens })
+        Ok(Tokens {
+            tokens: all.iter().map(|it| it.0.clone()).collect(),
+            limits: (all.into_iter())
+                .filter(|it| it.1 != TokenLimits::default())
+                .collect(),
+        })
     }
 
-    /// The member whom the token with this hash acts for, while it is in force.
-    pub(crate) async fn app_member(&self, hash: Hash) -> Result<Option<Did>, Error> {
+    /// The member whom the token with this hash acts for, and its limits, while it is in force.
+    pub(crate) async fn app_member(&self, hash: Hash) -> Result<Option<(Did, TokenLimits)>, Error> {
         let era = self.site.era();
         self.db
             .read(move |db| app_tokens::member(db, era, hash))

@@ -14,6 +14,7 @@ mod assets;
 mod badges;
 mod bearer;
 mod calls;
+mod confining;
 mod entry;
 mod gather;
 mod html;

@@ -478,7 +478,7 @@ fn unchanged(what: &str, seen: Option<EditId>, newest: EditId) -> Result<EditId,
 }
 
 /// The posts that a change names, which must all be in its group.
-fn posts_named(change: &Change) -> Vec<PostUri> {
+pub(crate) fn posts_named(change: &Change) -> Vec<PostUri> {
     match *change {
         Change::Pin { post, below, .. } | Change::MovePin { post, below, .. } => {
             [post].into_iter().chain(below).collect()

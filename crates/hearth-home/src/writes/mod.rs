@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use self::access::Access;
+pub(crate) use self::changes::posts_named;
 pub(crate) use self::invite::InviteCode;
 use crate::accepting::Intake;
 use crate::accepting::writing;

@@ -300,7 +300,7 @@ fn no_order_of_stops_images_and_cuts_loses_a_write() {
             for _ in 0..4 {
                 cluster.mend_cuts();
                 // Either the holders or those that were absent are out of reach.
-                let is_holders_turn = rng.random();
+                let is_holders_turn: bool = rng.random();
                 for id in cluster.ids().into_iter().filter(|it| *it != B) {
                     match absent.contains(&id) == is_holders_turn {
                         true if rng.random_ratio(1, 6) => cluster.cut_power(id),

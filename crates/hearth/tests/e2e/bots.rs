@@ -156,7 +156,10 @@ fn the_local_api_refuses_a_field_that_it_does_not_know() {
 fn a_bots_token_is_told_an_unknown_method_from_one_that_it_may_not_call() {
     let mut dev = Dev::empty();
     let ann = dev.add_home("ann");
-    let request = hearth_home::api::CreateToken { name: "bot".into() };
+    let request = hearth_home::api::CreateToken {
+        name: "bot".into(),
+        ..Default::default()
+    };
     let token = ann.api().call(&request).unwrap().token;
     let contact = std::fs::read(ann.home.join("api.json")).unwrap();
     let address = serde_json::from_slice::<Value>(&contact)
@@ -172,4 +175,39 @@ fn a_bots_token_is_told_an_unknown_method_from_one_that_it_may_not_call() {
         ["whoami", "create-token", "who-am-i"].map(status),
         [200, 403, 404]
     );
+}
+
+#[test]
+fn an_entry_names_its_kind_author_channel_and_parent_in_plain_fields() {
+    let mut dev = Dev::start();
+    let (ann, bob) = dev.members();
+    let group = &ann.found_with(&[]);
+    let question = &ann.post(group, "question");
+    let handled = &ann.fresh(&["read", group])["seq"];
+    bob.ok(&["join", group]);
+    let answer = bob
+        .ok(&["post", group, "general", "answer", "--reply-to", question])
+        .text("uri");
+    bob.ok(&["react", question, "👍"]);
+    bob.ok(&["retract", &answer]);
+    bob.ok(&["leave", group]);
+
+    let lines = catch_up(&dev.add_home("bot"), group, handled);
+    let fields = ["kind", "channel", "parent", "subject", "emoji", "member"];
+    let entries = Vec::from_iter(lines.iter().filter(|it| it["event"] == "entry"));
+    let told = entries
+        .iter()
+        .map(|it| fields.map(|field| it[field].as_str().unwrap_or("")));
+    let did = &*bob.did();
+    let expected = [
+        ["join", "", "", "", "", did],
+        ["post", "general", question, "", "", ""],
+        ["react", "general", "", question, "👍", ""],
+        ["retract", "general", "", "", "", ""],
+        ["leave", "", "", "", "", did],
+    ];
+    assert_eq!(Vec::from_iter(told), expected);
+    assert!(entries.iter().all(|it| it["author"] == did));
+    let channels = &ann.ok(&["group", "show", group])["channels"];
+    assert_eq!(entries[1]["channel_id"], channels[0]["id"]);
 }

@@ -83,6 +83,7 @@ mod stranded;
 mod thieves;
 mod thin_lines;
 mod thrift;
+mod tokens;
 mod undone;
 mod upgrading;
 mod whole_reads;

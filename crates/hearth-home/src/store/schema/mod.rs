@@ -126,6 +126,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("13-closings-to-merge.sql"),
             // Members who came from a backup, or with only their phrase.
             include_str!("13-restored.sql"),
+            // Tokens that only read, or are for one group.
+            include_str!("13-token-limits.sql"),
         ],
     ),
 ];

@@ -417,7 +417,11 @@ impl Listener {
         if now.stale || is_behind || late.contains(&Late::Asked) {
             updates.extend(self.turn_stale());
         }
-        let text = |(entry, body): &(Entry, Blob)| Update::Text(shown(view, entry, Some(body)));
+        let text = |(entry, parent, body): &(Entry, _, Blob)| {
+            let mut shown = shown(view, entry, Some(body));
+            shown.parent = *parent;
+            Update::Text(shown)
+        };
         updates.extend(came.iter().filter(|_| self.late_texts).map(text));
         if from > self.told.seq {
             updates.push(Update::Skipped { seq: from });
@@ -427,6 +431,11 @@ impl Listener {
             if !self.wants(entry) {
                 continue;
             }
+            let named = self.subjects.remove(&entry.seq).flatten();
+            let (parent, subject) = match entry.effect {
+                Effect::Post(_) => (named, None),
+                _ => (None, named),
+            };
             let late = is_bare(applied).then(|| late.next()).flatten();
             let is_owed = matches!(late, Some(Late::Asked | Late::Nowhere));
             let body = match late {
@@ -434,14 +443,14 @@ impl Listener {
                 Some(Late::Here(body)) => Some(body),
                 Some(Late::Gone) => None,
                 Some(late) => {
-                    is_whole &= self.owed.add(entry, &late);
+                    is_whole &= self.owed.add(entry, parent, &late);
                     None
                 }
             };
             let mut shown = shown(view, entry, body.as_ref());
-            shown.subject = self.subjects.remove(&entry.seq).flatten();
+            (shown.parent, shown.subject) = (parent, subject);
             shown.text_missing = is_owed;
-            if subjects::is_unnamed(view, entry, shown.subject) {
+            if subjects::is_unnamed(view, entry, named) {
                 updates.extend(self.turn_stale());
             }
             let mut update = Update::Entry(shown);
@@ -493,6 +502,7 @@ fn shown(view: &View, entry: &Entry, body: Option<&Blob>) -> Box<NewEntry> {
     let body = body.filter(|_| is_shown).map(|body| &body[..]);
     Box::new(NewEntry {
         channel: channel.map(|channel| channel.name.clone()),
+        channel_id: channel.map(|channel| channel.id),
         text: body.and_then(text_of),
         attachments: FileInfo::all_of(body),
         summary: deed(view, entry, None),

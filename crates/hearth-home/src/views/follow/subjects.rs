@@ -19,9 +19,10 @@ const AT_ONCE: usize = 64;
 /// What was found for the entries that are about to be told, by their numbers.
 pub(super) type Subjects = HashMap<Seq, Option<PostUri>>;
 
-/// Where the post is that an entry is about, if the entry says so.
+/// Where the post is that an entry is about or replies to, if the entry says so.
 fn place_of(entry: &Entry) -> Option<PostAt> {
     match entry.effect {
+        Effect::Post(post) => post.parent.map(|index| PostAt { index, ..post.at }),
         Effect::React(ref reaction) => Some(reaction.at),
         Effect::Pin { at, .. } | Effect::Hide { at, .. } => Some(at),
         _ => None,

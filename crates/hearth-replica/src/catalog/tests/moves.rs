@@ -137,7 +137,10 @@ fn three_nodes_grow_to_six_and_back_copying_no_more_than_they_must() {
     let new = [(); 3].map(|()| world.join(""));
     let copies = world.settle();
     world.assert_shares(32..=33, 10..=12);
-    assert_eq!(copies, new.iter().map(|node| world.held(*node)).sum());
+    assert_eq!(
+        copies,
+        new.iter().map(|node| world.held(*node)).sum::<usize>()
+    );
     for node in new {
         amend(&mut world.catalog, Amendment::Assign(node, Duty::Draining)).unwrap();
     }
