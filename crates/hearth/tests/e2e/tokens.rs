@@ -124,7 +124,7 @@ fn a_token_for_one_group_reaches_nothing_of_another() {
         ("write", json!({"change": {"retract": {"post": post}}})),
         (
             "write",
-            json!({"group": own, "change": {"retract": [post]}}),
+            json!({"group": own, "change": {"retract": {"post": post}}}),
         ),
         (
             "write",
