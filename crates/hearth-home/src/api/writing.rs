@@ -17,7 +17,7 @@ pub struct Write {
     pub change: Change,
 }
 
-/// A [`Write`] that is safe to repeat when its reply is lost. It is the same method.
+/// Makes an edit, and replies once it is on the server's disk. With `once`, it is safe to repeat when that reply is lost.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct WriteOnce {
     /// The group, as in a [`Write`].
