@@ -90,3 +90,4 @@ Later loans of the same machine asked these, each written before its run.
 8. Why do the nodes' threads queue beside idle cores, and which way of scheduling them ends that? And when all relays of the half start cold, is every view fresh within 30 s?
 9. What does each of these gain by itself on the worst day: sending revisions' texts early, and a least window for backlog? Why does the pace fall?
 10. When a zone vanishes in the full storm, is the slowest live edit now under 2 s?
+11. What do real-time live threads gain on the worst day, and does anything starve?
