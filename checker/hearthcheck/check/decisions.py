@@ -81,7 +81,9 @@ class Decisions:
 
     def unheard_by(self, text: Edit) -> list[bytes]:
         """The failures of its author's other devices that the host may add to a text's guards."""
-        if text.first or choice(text.action)[0] not in ("post", "revise"):
+        earlier = self.rejections.get(text.first or b"", {}).get("reason")
+        is_in_spite = text.first and earlier in (None, "dependency_rejected", "abandoned")
+        if is_in_spite or choice(text.action)[0] not in ("post", "revise"):
             return []
         failed = self.replay.group.failed.values()
         others = (it for it in failed if it.author == text.author and it.key != text.key)
@@ -99,6 +101,8 @@ class Decisions:
             for id, it in self.rejections.items()
             if it["reason"] == "dependency_rejected" and edits[id].key == text.key
         }
+        if stopped and text.first:
+            return text.created > failure.created
         link = edits.get(text.after or b"")
         while stopped and link and link.created > failure.created:
             if link.created < heard or link.id in stopped:

@@ -257,7 +257,7 @@ fn admit_edit<L: Ledger>(
         unheard::note(ledger, signer, (run, place), why, terms)?;
     }
     if precedent.is_none() {
-        unheard::note_verdict(ledger, signer, (id, edit), decided, terms)?;
+        unheard::note_verdict(ledger, signer, (run, place), decided, terms)?;
     }
     liftings::note(
         ledger,

@@ -175,7 +175,7 @@ impl<L: Ledger> Case<'_, L> {
                 }
             }
             if !self.is_sent_in_spite(run.first_sending(place))?
-                && self.is_behind_unheard_failure(&run.edits[place].1)?
+                && self.is_behind_unheard_failure(run, place)?
             {
                 self.is_exposed = true;
             }

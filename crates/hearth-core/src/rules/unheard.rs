@@ -8,7 +8,8 @@
 //! knows, on every device, once they have gone on posting from the device whose edit failed.
 //!
 //! Only a carrier may have heard that rejection. So whatever its date, a text is guarded too if its chain
-//! leads back to an edit from before the rejection, which its device thus still took to be pending.
+//! leads back to an edit from before the rejection, which its device thus still took to be pending. That holds
+//! even if it is sent unchained. A copy has no chain, so on such a device the first copy of each text is guarded.
 
 use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
@@ -19,7 +20,7 @@ use crate::{Did, Edit, EditId, OpenRun, PublicKey, Reason, Rejection};
 
 /// The first version of the rules that does this.
 const SINCE_RULES: u16 = 6;
-/// The first that does so for any copy.
+/// The first that does so for any copy, and for a text that is sent unchained.
 const COPIES_SINCE_RULES: u16 = 7;
 /// How many of an author's newest failures count.
 const KEPT: usize = 64;
@@ -48,19 +49,54 @@ struct Failure {
     queued: Vec<(PublicKey, EditId)>,
 }
 
+/// Names an author's text, a copy of which has been rejected for what it depended on.
+#[derive(Serialize)]
+struct Warned(Did, EditId);
+
+impl Memo for Warned {
+    const KIND: &str = "warned";
+    type Value = bool;
+}
+
+/// What an edit's device had pending when it wrote that.
+#[derive(Clone, Copy)]
+enum Behind {
+    Nothing,
+    Edit(EditId),
+    /// The edit is a copy of this one, and so cannot say.
+    Untold(EditId),
+}
+
+impl Behind {
+    #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
+    fn of(run: &OpenRun, place: usize, rules: u16) -> Self {
+        let (is_new, after) = (rules >= COPIES_SINCE_RULES, run.edits[place].1.after);
+        let after = after.or(run.unchained_from.filter(|_| is_new));
+        match (run.first_sending(place), after) {
+            (Some(first), _) if is_new => Self::Untold(first),
+            (None, Some(after)) => Self::Edit(after),
+            _ => Self::Nothing,
+        }
+    }
+}
+
 impl Failure {
     fn known_us(&self, key: PublicKey) -> u64 {
         let told = self.told.iter().find(|it| it.0 == key);
         told.map_or(self.known_us, |it| it.1)
     }
 
-    /// Whether an edit was queued behind one that its device had written before a rejection told it.
-    fn is_ahead_of(&self, key: PublicKey, edit: &Edit) -> bool {
+    /// Whether an edit may have been queued behind one that its device had written before a rejection told it.
+    fn is_ahead_of(&self, key: PublicKey, edit: &Edit, behind: Behind) -> bool {
         let unaware_us = self.id.created_us().saturating_add(1)..self.known_us(key);
         let mut its = self.queued.iter().filter(|it| it.0 == key);
-        (edit.after.filter(|_| edit.first_sending().is_none())).is_some_and(|after| {
-            its.any(|it| it.1 == after || unaware_us.contains(&after.created_us()))
-        })
+        match behind {
+            Behind::Nothing => false,
+            Behind::Edit(after) => {
+                its.any(|it| it.1 == after || unaware_us.contains(&after.created_us()))
+            }
+            Behind::Untold(_) => its.next().is_some() && edit.created_us < self.known_us,
+        }
     }
 
     fn queue(&mut self, key: PublicKey, id: EditId) {
@@ -117,25 +153,34 @@ pub(super) fn note<L: Ledger>(
     Ok(())
 }
 
-/// Takes note of what the verdict on an edit shows its author to know.
+/// Takes note of what the verdict on the edit at `place` shows its author to know.
+#[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
 pub(super) fn note_verdict<L: Ledger>(
     ledger: &mut L,
     signer: &Signer,
-    (id, edit): (EditId, &Edit),
+    (run, place): (&OpenRun, usize),
     decided: Decided,
     terms: Terms,
 ) -> Result<(), L::Error> {
     let (now_us, mut has_news) = (terms.now_ms.saturating_mul(1000), false);
+    let (id, ref edit) = run.edits[place];
+    let behind = Behind::of(run, place, terms.rules);
     let is_text = edit.action.content().is_some();
-    if !is_text && edit.after.is_none() {
+    if !is_text && !matches!(behind, Behind::Edit(_)) {
         return Ok(());
     }
     let mut all = failures_around(ledger, signer, edit, terms.rules)?;
+    if let (Behind::Untold(first), Decided::Rejected(why)) = (behind, decided)
+        && why.reason == Reason::DependencyRejected
+        && !all.is_empty()
+    {
+        Warned(signer.did, first).put(ledger, &true);
+    }
     let named = named_by(edit, &all);
     // A text that is saved shows that no failure lets anyone in.
     let ends_chain = named.is_some() || is_text && matches!(decided, Decided::Saved { .. });
     for it in &mut all {
-        if !ends_chain && it.is_ahead_of(signer.key, edit) {
+        if !ends_chain && it.is_ahead_of(signer.key, edit, behind) {
             it.queue(signer.key, id);
             has_news = true;
         }
@@ -187,7 +232,7 @@ fn named_by(text: &Edit, all: &[Failure]) -> Option<(PublicKey, EditId)> {
 }
 
 impl<L: Ledger> Case<'_, L> {
-    /// Whether a text is a copy of `first`, and its author may have been told that a failure stopped that one. It is
+    /// Whether a text is a copy of `first`, and its author may have been told that a failure stopped that or an earlier copy. It is
     /// then sent on purpose, whatever its clock says. A rejection for anything else has told them of no failure.
     pub(super) fn is_sent_in_spite(&mut self, first: Option<EditId>) -> Ruling<bool, L> {
         let Some(first) = first else {
@@ -196,13 +241,22 @@ impl<L: Ledger> Case<'_, L> {
         Ok(match self.decided(&first)? {
             Some(Decided::Rejected(why)) if self.rules >= COPIES_SINCE_RULES => {
                 matches!(why.reason, Reason::DependencyRejected | Reason::Abandoned)
+                    || (Warned(self.signer.did, first).get(self.ledger))
+                        .map_err(Halt::Storage)?
+                        .is_some()
             }
             _ => true,
         })
     }
 
-    /// Whether this text would gain a reader by the failure of another device's edit.
-    pub(super) fn is_behind_unheard_failure(&mut self, text: &Edit) -> Ruling<bool, L> {
+    /// Whether the text at `place` would gain a reader by the failure of another device's edit.
+    #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
+    pub(super) fn is_behind_unheard_failure(
+        &mut self,
+        run: &OpenRun,
+        place: usize,
+    ) -> Ruling<bool, L> {
+        let (text, behind) = (&run.edits[place].1, Behind::of(run, place, self.rules));
         let all =
             failures_around(self.ledger, self.signer, text, self.rules).map_err(Halt::Storage)?;
         let (key, named) = (self.signer.key, named_by(text, &all));
@@ -212,7 +266,7 @@ impl<L: Ledger> Case<'_, L> {
                 false => it.known_us(key),
             };
             let is_between = it.id.created_us() < text.created_us && text.created_us < known_us;
-            let is_queued = named.is_none() && it.is_ahead_of(key, text);
+            let is_queued = named.is_none() && it.is_ahead_of(key, text, behind);
             if (is_between || is_queued) && it.key != key && self.has_failed(it.id)? {
                 return Ok(true);
             }

@@ -481,6 +481,60 @@ fn so_is_one_that_is_queued_behind_such_a_text_whose_verdict_only_a_carrier_has_
 }
 
 #[test]
+fn so_is_one_that_is_sent_unchained_from_such_a_text() {
+    for rules in [6, 7] {
+        let mut s = Stage::new();
+        s.rules = rules;
+        let closing = set_public(&s, false);
+        assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
+        let mut write = |after| {
+            s.now_ms += 60_000;
+            let written = s.write_at("ann/phone", s.now_ms * 1000, after, s.post());
+            let sent = unchained(&written);
+            let answer = s.send(if after.is_some() { &sent } else { &written });
+            (written.id, matches!(answer, Answer::Saved(_)))
+        };
+        let (carried, is_saved) = write(None);
+        assert!(!is_saved);
+        assert_eq!(write(Some(carried)).1, rules < 7);
+        assert!(write(None).1);
+    }
+}
+
+#[test]
+fn so_is_the_first_copy_of_each_text_on_a_device_that_only_a_rejection_has_told() {
+    let mut s = Stage::new();
+    let limit = |read_only| Action::LimitChannel {
+        channel: s.general,
+        read_only: Some(read_only),
+        slow: None,
+        saw: None,
+    };
+    let (shut, open, post) = (limit(true), limit(false), s.post());
+    s.save("owner", shut);
+    let firsts = Vec::from_iter((0..20).map(|_| s.write("ann/phone", s.post())));
+    for first in &firsts {
+        assert!(matches!(s.send(first), Answer::Rejected(it) if it.reason == Reason::ReadOnly));
+    }
+    s.save("owner", open);
+    let closing = set_public(&s, false);
+    assert_eq!(s.ask("ann", closing), rejected(Reason::NotPermitted, None));
+    let exposed = rejected(Reason::DependencyRejected, None);
+    // Only a carrier may have heard this.
+    assert_eq!(ask_later(&mut s, "ann/phone", post), exposed);
+    for is_second in [false, true] {
+        for first in &firsts {
+            s.now_ms += 1000;
+            let again = copy_at(&s, "ann/phone", first, s.now_ms * 1000);
+            match s.send(&again) {
+                Answer::Saved(_) => assert!(is_second),
+                answer => assert_eq!((answer, is_second), (exposed, false)),
+            }
+        }
+    }
+}
+
+#[test]
 fn taking_back_ones_own_needless_restriction_lifts_nobody_elses() {
     let mut s = Stage::new();
     let (post, member) = (s.save("ann", s.post()), did("bob"));

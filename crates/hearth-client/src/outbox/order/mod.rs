@@ -556,11 +556,12 @@ impl Order {
         }
     }
 
-    /// This device's newest text that a new one may be chained to.
+    /// This device's newest text, but for those that it knows to be behind a failure. If that waits for long, one
+    /// that is chained to it is sent unchained, and still shows the host what its device had not heard.
     pub(super) fn last_own_text(&self) -> Option<EditId> {
-        let newest_first = self.entries.range(FIRST_NEW..).rev().map(|it| it.1);
-        let texts = newest_first.filter(|it| it.is_own && it.mark.has_body);
-        texts.map(|it| it.id).find(|it| self.may_follow(it))
+        let mut newest_first = self.entries.range(FIRST_NEW..).rev().map(|it| it.1);
+        let text = newest_first.find(|it| it.is_own && it.mark.has_body && !it.is_exposed);
+        text.map(|it| it.id)
     }
 
     /// `best` if its chain passes through the edit that is `needed`, and otherwise that edit.

@@ -314,7 +314,9 @@ impl Order {
         let is_needless = passes && after.is_some_and(|it| !needs.contains(&it));
         let is_cut = entry.is_cut || is_needless && entry.can_sign();
         if is_cut {
-            needs.extend(ahead.filter(|it| self.entries[it].jam.is_none()));
+            // It may have ended since the plan was made.
+            let is_moving = |it: &Place| self.entries.get(it).is_some_and(|it| it.jam.is_none());
+            needs.extend(ahead.filter(is_moving));
             after = None;
         } else if drag.is_some_and(|it| it <= Jam::Sealed) && jam.is_none() && !is_free {
             (needs, jam) = self.needs(place, &mark, drag);

@@ -240,6 +240,42 @@ fn what_is_chained_behind_a_slow_post_passes_it_in_its_own_order() {
 }
 
 #[test]
+fn a_text_that_follows_texts_names_one_that_waits_for_long_and_passes_it() {
+    for is_slow in [true, false] {
+        let mut world = World::online();
+        let (general, other) = (world.host.channels[0], world.host.channels[1]);
+        if is_slow {
+            world.host.write("owner", slow_down(general, 600));
+        }
+        world.host.post("ann", 0, "first");
+        let mut send = |channel, parent| {
+            let content = Content::of(b"a text");
+            let writing = Writing {
+                action: Action::Post {
+                    channel,
+                    content,
+                    parent,
+                },
+                follows_texts: true,
+                ..world.writing("a text")
+            };
+            let id = world.send("ann", writing);
+            world.run(2_000);
+            id
+        };
+        let waiting = send(general, (!is_slow).then_some(MISSING));
+        let passing = [(); 2].map(|()| send(other, None));
+        assert_saved_in_order(&world, &passing);
+        assert_eq!(world.verdict(waiting), None);
+        let runs = world.submissions().into_iter();
+        let edits = runs.flat_map(|it| hearth_core::Run::open(&it.run).unwrap().edits);
+        for (_, edit) in edits.filter(|it| passing.contains(&it.0)) {
+            assert_eq!(edit.after, Some(waiting));
+        }
+    }
+}
+
+#[test]
 fn an_edit_that_waits_for_a_missing_one_holds_up_only_what_needs_it() {
     let mut world = World::offline();
     let revocation = world.write("owner", Action::RevokeInvite { invite: MISSING });

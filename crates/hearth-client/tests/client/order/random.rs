@@ -14,6 +14,8 @@ use crate::host::{Host, device, key};
 use crate::world::{Health, World, config};
 
 const SEEDS: u64 = 240;
+/// From this seed on, each text follows its device's pending texts, as on a server that has peers.
+const FIRST_THAT_FOLLOWS: u64 = 1 << 21;
 const EDITS: usize = 40;
 
 /// What the carriers hold of a chain.
@@ -37,6 +39,7 @@ struct Desk {
     errands: Vec<usize>,
     view: Vec<u8>,
     carrier: Carrier,
+    follows_texts: bool,
 }
 
 impl Desk {
@@ -53,6 +56,7 @@ impl Desk {
             stored: Vec::new(),
             errands: Vec::new(),
             carrier: Carrier::LacksLinks,
+            follows_texts: seed >= FIRST_THAT_FOLLOWS,
         }
     }
 
@@ -60,6 +64,7 @@ impl Desk {
         let (action, device) = (self.script.next(), &self.devices[self.in_use]);
         let writing = Writing {
             backlog,
+            follows_texts: self.follows_texts,
             nonce: Some(Nonce((self.stored.len() as u64).to_be_bytes())),
             ..Writing::new(action.clone(), self.world.now_ms * 1000)
         };
@@ -305,6 +310,11 @@ fn edits_come_out_as_written_through_outages_restarts_slow_mode_carriers_and_a_p
 #[test]
 fn so_they_do_when_many_name_a_missing_edit_and_are_abandoned() {
     (0..SEEDS).for_each(|seed| check(FIRST_WITH_SLIPS + seed, Carrier::HasLinks));
+}
+
+#[test]
+fn so_they_do_when_texts_follow_texts() {
+    (0..SEEDS).for_each(|seed| check(FIRST_THAT_FOLLOWS + seed, Carrier::HasLinks));
 }
 
 #[test]
