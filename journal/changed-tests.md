@@ -191,3 +191,7 @@ They also read 5c8a70fd, which has a stale view give up its texts in two more ca
 ## A waiver names its revisions
 
 `textless` is now [a list of places](bugs/waiver-covered-whole-run.md). Three tests of the server that set the flag now list every place of their run, which means the same.
+
+## The test of pairs gained a private channel
+
+It has a third group, whose only channel that members write to is private, and one more event, the giving or taking of its role. So each seed now draws another story. No check, limit or wait changed, and no seed had failed.

@@ -185,6 +185,7 @@ impl HomeArgs {
             ended = tokio::spawn(app.returner.clone().keep_returning()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_reviewing_waits()) => ended?,
             ended = tokio::spawn(app.views.clone().keep_knocking()) => ended?,
+            ended = tokio::spawn(app.views.clone().keep_opening_channels()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_sweeping()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_catching_up()) => ended?,
             ended = tokio::spawn(app.owning.clone().keep_undoing()) => ended?,

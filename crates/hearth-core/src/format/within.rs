@@ -43,6 +43,11 @@ impl GroupId {
         self.ending_in([0; 8])..=self.ending_in([u8::MAX; 8])
     }
 
+    /// Whether `log` is this one's own, or that of one of its private channels.
+    pub fn contains_log(&self, log: &Self) -> bool {
+        log == self || log.is_channel() && !self.is_channel() && self.family().contains(log)
+    }
+
     /// Whether `groups` has this one, or else the group whose private channel it is.
     pub fn is_covered_by(&self, groups: &BTreeSet<Self>) -> bool {
         groups.contains(self)

@@ -208,6 +208,12 @@ pub struct ChannelInfo {
     pub read_only: bool,
     /// How long others wait between their posts.
     pub slow_seconds: u16,
+    /// If it is private, the role whose holders are in it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<EditId>,
+    /// If it is private, the id of the log that has its posts, which any call takes in place of a group's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log: Option<GroupId>,
 }
 
 /// A role.

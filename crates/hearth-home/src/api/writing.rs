@@ -68,8 +68,12 @@ pub enum Change {
     CreateInvite { uses: u32, lasts_ms: u64 },
     /// Ends an invite, given as its id or its code.
     RevokeInvite { invite: String },
-    /// Opens a channel.
-    CreateChannel { name: String },
+    /// Opens a channel. With a `role` that is not empty it is private, for the owner and that role's holders.
+    CreateChannel {
+        name: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        role: Option<String>,
+    },
     /// Renames a channel.
     RenameChannel {
         channel: String,

@@ -220,6 +220,7 @@ impl Link {
             Event::Reset { group, seq, .. } => {
                 self.files.forget(group);
                 self.client().view(group)?;
+                self.review_channels(group, None);
                 self.note_closings(group, None);
                 self.heed_seal(group);
                 self.returns.stir(group, None);
@@ -365,6 +366,7 @@ impl Link {
     fn heed_entries(&mut self, group: GroupId, entries: &[Applied], source: Source) {
         let epoch = self.client().view(group).and_then(|view| view.epoch());
         let (epoch, now) = (epoch.unwrap_or_default(), Instant::now());
+        self.review_channels_after(group, entries);
         self.note_closings(group, Some(entries));
         if entries.iter().any(|it| it.entry.moves_seal()) {
             self.heed_seal(group);

@@ -7,6 +7,7 @@ mod acting;
 mod attention;
 mod door;
 mod erasing;
+mod private;
 mod seals;
 mod witnessing;
 
@@ -71,8 +72,9 @@ impl Link {
         room: Option<&rooms::Room>,
     ) -> bool {
         room.is_none_or(|room| {
-            let counts = |it: &&GroupId| !room.free.contains(it) && self.follows(**it, member);
-            room.free.contains(&group)
+            let is_free = |it: GroupId| room.free.contains(&self.group_around(it));
+            let counts = |it: &&GroupId| self.follows(**it, member) && !is_free(**it);
+            is_free(group)
                 || self.follows(group, member)
                 || self.groups.keys().filter(counts).count() < room.most_views()
         })
@@ -171,6 +173,9 @@ impl Link {
         let seat = self.keep_seat(group, member);
         (seat.standing, seat.since, seat.refused) = (Some(to), since, false);
         seat.forgotten = seat.is_forgotten();
+        if to == Standing::Active {
+            self.review_channels(group, None);
+        }
         let standing = Some(to);
         self.notes.push(Note::Membership(Membership {
             group,
@@ -299,6 +304,8 @@ impl Link {
             // This server may have the word or the report that is wanted.
             if Some(awaits) != was_awaited {
                 self.returns.hurry((group, member));
+                // A private channel goes by what its group is told.
+                self.returns.hurry((self.group_around(group), member));
             }
         }
     }

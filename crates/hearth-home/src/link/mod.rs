@@ -23,7 +23,9 @@ use hearth_client::peer::{Cargo, Quota};
 use hearth_client::{Client, Config, Connection, Network};
 use hearth_core::wire::Reply;
 use hearth_core::wire::call::Log;
-use hearth_core::{Device, Did, EditId, Entry, GroupId, Place, PublicKey, Retry, Seq, Standing};
+use hearth_core::{
+    Device, Did, EditId, Entry, GroupId, MemberNo, Place, PublicKey, Retry, Seq, Standing,
+};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -100,6 +102,8 @@ pub(crate) struct Link {
     pub(crate) waits: Waits,
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
     pub(crate) inquiries: HashMap<GroupId, HashSet<Option<Did>>>,
+    /// The groups whose private channels may have let someone in, and whom, by number. `None` is anyone.
+    pub(crate) channels_due: HashMap<GroupId, HashSet<Option<MemberNo>>>,
     pub(crate) sweeps: Sweeps,
     pub(crate) unfetched: Unfetched,
     /// What is carried for other members.
@@ -139,6 +143,7 @@ impl Link {
             greeting_offset_ms: None,
             offline: Some((Instant::now(), why.into())),
             departed: HashSet::new(),
+            channels_due: HashMap::new(),
             unknown_owners: HashSet::new(),
             lacked_room: None,
             connections: 0,

@@ -44,7 +44,7 @@ impl Owning {
         };
         let all = move |db: &_| Ok((recovered::all(db, &did)?, with_records(db, &did)?));
         let (recovered, all) = self.db.read(all).await?;
-        let is_wanted = |group| only.is_none_or(|only| only == group);
+        let is_wanted = |group| only.is_none_or(|only| only.contains_log(&group));
         let recovered = recovered.iter().filter(|it| is_wanted(it.group));
         let recovered = recovered.filter_map(|it| {
             Some(OwnRecord {

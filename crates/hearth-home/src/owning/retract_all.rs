@@ -4,7 +4,7 @@
 //! are found in the groups' logs, by the host if the member may not read them. How far each log has been searched is stored once its posts'
 //! retractions are, so a search that is cut short goes on from there.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -31,6 +31,16 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 const RETRACTED_AT_ONCE: usize = 500;
 
 impl Owning {
+    /// The logs of a group's private channels in which a member may have posts, made here or on another device.
+    fn private_logs_of(&self, member: &Member, group: GroupId) -> Vec<GroupId> {
+        let mut link = self.link.lock();
+        let mut logs = BTreeSet::from_iter(link.private_logs(group, &member.did));
+        let core = link.view_for(group, &member.did).and_then(|it| it.core());
+        let channels = core.into_iter().flat_map(|it| &it.channels);
+        logs.extend(channels.filter_map(|it| it.private_log(group)));
+        Vec::from_iter(logs)
+    }
+
     pub(crate) async fn retract_all(
         &self,
         member: &Member,
@@ -39,18 +49,28 @@ impl Owning {
         let (did, this) = (member.did, member.device.key.public());
         let memberships = self.link.lock().memberships(&did);
         let groups = match &request.group {
-            Some(name) => vec![self.views.group_to_change(member, name).await?],
+            Some(name) => {
+                let group = self.views.group_to_change(member, name).await?;
+                [vec![group], self.private_logs_of(member, group)].concat()
+            }
             None if memberships.is_empty() => {
                 return Err(Error::NotFound(
                     "this server knows none of your groups; name each by its id".into(),
                 ));
             }
-            None => memberships.iter().map(|it| it.group).collect(),
+            None => {
+                let mut all = BTreeSet::from_iter(memberships.iter().map(|it| it.group));
+                for it in &memberships {
+                    all.extend(self.private_logs_of(member, it.group));
+                }
+                Vec::from_iter(all)
+            }
         };
         // A group that was only looked at, or whose founding is still queued, need not know them.
         let must_know = |group: &GroupId| {
             let mut joined = memberships.iter().filter(|it| it.standing.is_some());
-            request.group.is_some() || joined.any(|it| it.group == *group)
+            request.group.is_some() && groups.first() == Some(group)
+                || joined.any(|it| it.group == *group)
         };
         self.driver.save(false).await?;
         let marks = self.db.read(move |db| {

@@ -55,7 +55,13 @@ impl Search {
             ));
         }
         let group = self.views.group_named(member, &request.group).await?;
-        let visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
+        let mut visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
+        if let [channel] = &query.channels[..] {
+            let log = self.views.log_of(member, group, channel).await?;
+            if log != group {
+                visit = self.views.visit(member, log, CONFIRM_PATIENCE).await?;
+            }
+        }
         let limit = (request.limit as usize).clamp(1, limits::CALL_ITEMS);
         let found = self.find(visit, &query, request.before, limit).await?;
         let places = Vec::from_iter(found.hits.iter().map(|it| it.at));
@@ -123,7 +129,13 @@ impl Search {
     async fn filter(&self, visit: Visit<'_>, query: &Query) -> Result<Filter, Error> {
         let core = visit.view(&mut self.link.lock())?.0.core().cloned();
         let core = core.ok_or_else(|| self.views.unseen(visit))?;
-        let number = |name: &String| Ok(core.channel(&channel_in(&core, name)?.id).map(|it| it.0));
+        let number = |name: &String| match channel_in(&core, name)? {
+            it if it.private.is_some() => Err(Error::NotFound(format!(
+                "#{} is private, and is searched by itself",
+                it.name
+            ))),
+            it => Ok(core.channel(&it.id).map(|it| it.0)),
+        };
         let channels = query
             .channels
             .iter()

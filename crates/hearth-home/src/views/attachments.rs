@@ -44,7 +44,10 @@ impl Views {
             file,
         } = request;
         let group = match group {
-            Some(name) => self.group_named(member, &name).await?,
+            Some(name) => {
+                let named = self.group_named(member, &name).await?;
+                self.log_with(member, named, uri).await?
+            }
             None => self.group_of(member, uri).await?,
         };
         let own = |file, stale| {

@@ -196,6 +196,11 @@ pub(crate) fn deed(view: &View, entry: &Entry, before: Option<&Effect>) -> Strin
         Effect::Name { name } => format!("took the name {name}"),
         Effect::CreateInvite { uses, .. } => format!("made an invite for {uses}"),
         Effect::RevokeInvite { .. } => "revoked an invite".into(),
+        Effect::Channel {
+            name,
+            role: Some(_),
+            ..
+        } => format!("opened a private channel {name}"),
         Effect::Channel { name, .. } => match before {
             Some(Effect::Channel { name: old, .. }) => format!("renamed {old} to {name}"),
             _ => format!("named a channel {name}"),

@@ -46,7 +46,7 @@ impl Views {
                 let client = link.client();
                 let is_well =
                     client.is_aside(group) || client.status(group).is_some_and(|it| it.fresh);
-                if is_well && link.trouble().is_none() {
+                if is_well && !group.is_channel() && link.trouble().is_none() {
                     waiting.push((group, link.client().sync(group)));
                 }
             }
@@ -72,7 +72,8 @@ impl Views {
     /// The member's groups as they are held. A view that is not stale may be ten seconds behind.
     pub(crate) async fn groups(&self, member: &Member) -> Result<Groups, Error> {
         let mut groups = Vec::new();
-        let memberships = self.link.lock().memberships(&member.did);
+        let mut memberships = self.link.lock().memberships(&member.did);
+        memberships.retain(|it| !it.group.is_channel());
         for membership in memberships {
             let group = membership.group;
             let (name, as_of, standing) = {
@@ -219,6 +220,8 @@ fn describe(group: GroupId, as_of: AsOf, core: &Core, now_ms: u64) -> GroupInfo 
         closed: channel.closed.is_some(),
         read_only: channel.read_only.is_some(),
         slow_seconds: channel.slow,
+        role: (channel.private).and_then(|it| Some(core.roles.get(usize::from(it))?.id)),
+        log: channel.private_log(group),
     });
     let roles = core.roles.iter().map(|role| RoleInfo {
         id: role.id,

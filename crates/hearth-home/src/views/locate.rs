@@ -77,6 +77,25 @@ impl Views {
         }
     }
 
+    /// The log of a post in the group that is `named`: one of its private channels', or else its own.
+    pub(crate) async fn log_with(
+        &self,
+        member: &Member,
+        named: GroupId,
+        uri: PostUri,
+    ) -> Result<GroupId, Error> {
+        let private = self.link.lock().private_logs(named, &member.did);
+        if private.is_empty() {
+            return Ok(named);
+        }
+        let all = [&[named], &private[..]].concat();
+        if let Some(log) = self.known_group(member, &all, uri).await? {
+            return Ok(if all.contains(&log) { log } else { named });
+        }
+        let asked = timeout(CHECK_PATIENCE, self.asked_group(member, &private, uri)).await;
+        Ok(asked.unwrap_or_default().unwrap_or(named))
+    }
+
     /// Refuses a post that is in another group than the one named. An edit that went to the named one
     /// would wait there for ever, or be saved and change nothing. Unless it `may_wait` for a post
     /// that has yet to arrive, it also refuses one that only the host could know of, and does not.

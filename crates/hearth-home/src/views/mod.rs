@@ -22,6 +22,7 @@ mod naming;
 mod outlook;
 mod own_posts;
 mod posts;
+mod private;
 mod tallies;
 mod threads;
 pub(crate) mod timely;
@@ -263,15 +264,20 @@ impl Views {
 }
 
 /// Why a member has no view of a group.
-fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
-    match link.awaits((group, *did)) {
+fn why_unseen(link: &mut Link, log: GroupId, did: &Did) -> Error {
+    let group = link.group_around(log);
+    match link.awaits((log, *did)) {
         Some(Awaits::Seal) => {
             return Error::Unavailable(format!(
                 "the group {group} is private and sealed, since its host lost data; it opens once \
                  its owner and moderators are back, or the host's operator ends the seal"
             ));
         }
-        Some(Awaits::Vouch) if link.is_answering_refusal((group, *did)) => {
+        Some(Awaits::Vouch)
+            if [group, log]
+                .iter()
+                .any(|it| link.is_answering_refusal((*it, *did))) =>
+        {
             return Error::Unavailable(format!(
                 "the group {group} wants your root key's word for this device, since its host lost \
                  data; try again in a moment"
@@ -287,12 +293,17 @@ fn why_unseen(link: &mut Link, group: GroupId, did: &Did) -> Error {
         }
         None => {}
     }
+    let group = log;
     let doubtful = link.awaits_admission(group, did);
     let held = !doubtful && link.client().view(group).and_then(View::core).is_some();
     let problem = link
         .followed(group)
         .and_then(|followed| followed.problem.clone());
     match problem.as_ref().map(|problem| problem.error) {
+        code if group.is_channel() && (held || code == Some(ProblemCode::Forbidden)) => Error::Forbidden(
+            "this channel is private, and only the group's owner and the holders of its role can read it; \
+             see `hearth channel list GROUP`".into(),
+        ),
         code if held || code == Some(ProblemCode::Forbidden) => {
             let why = why_outside(link.seat(group, did).and_then(|seat| seat.standing));
             Error::Forbidden(format!("the group {group} is private, and {why}"))

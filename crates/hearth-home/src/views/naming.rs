@@ -162,7 +162,7 @@ pub(crate) fn card_channel(core: &Core) -> Option<(ChannelNo, &Channel)> {
     let open = || {
         (0..)
             .zip(&core.channels)
-            .filter(|(_, it)| it.closed.is_none())
+            .filter(|(_, it)| it.closed.is_none() && it.private.is_none())
     };
     open()
         .find(|(_, it)| hearth_core::text::same(&it.name, CARD_CHANNEL))

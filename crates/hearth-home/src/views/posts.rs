@@ -50,7 +50,17 @@ impl Views {
         let Some(outlook) = self.outlook(member, group).await? else {
             return Err(self.unseen(visit));
         };
-        let channel = channel_in(&outlook, &request.channel)?.id;
+        let channel = channel_in(&outlook, &request.channel)?;
+        if let Some(log) = channel.private_log(group) {
+            let (group, channel) = (log.to_string(), channel.id.to_string());
+            let request = Read {
+                group,
+                channel,
+                ..request
+            };
+            return Box::pin(self.read(member, request)).await;
+        }
+        let channel = channel.id;
         if likely != Some(channel) {
             own = pending_in(Some(channel)).await?;
         }

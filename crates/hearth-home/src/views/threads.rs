@@ -104,7 +104,10 @@ impl Views {
         group: Option<String>,
     ) -> Result<(Visit<'a>, PostAt), Error> {
         let group = match group {
-            Some(group) => self.group_named(member, &group).await?,
+            Some(group) => {
+                let named = self.group_named(member, &group).await?;
+                self.log_with(member, named, uri).await?
+            }
             None => self.group_of(member, uri).await?,
         };
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use hearth_core::page::Channel;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -31,7 +33,10 @@ impl App {
             self.views.group_named(member, &request.group).await?,
         );
         // The host is waited for only if the channel is not known here.
-        let id_in = |core| channel_in(&core, &request.channel).map(|it| it.id);
+        let id_in = |core| {
+            let channel = channel_in(&core, &request.channel);
+            channel.map(|it| (it.private_log(group).unwrap_or(group), it.id))
+        };
         let channel = match self.views.outlook(member, group).await?.map(id_in) {
             Some(Ok(channel)) => channel,
             _ => id_in(
@@ -40,7 +45,7 @@ impl App {
                     .await?,
             )?,
         };
-        let set = move |db: &_| notify_levels::set(db, &did, (group, channel), request.level);
+        let set = move |db: &_| notify_levels::set(db, &did, channel, request.level);
         self.db.write(set).await?;
         Ok(Done {})
     }
@@ -52,6 +57,12 @@ impl App {
     ) -> Result<UnreadChannels, Error> {
         let group = self.views.group_named(member, &request.group).await?;
         let visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
+        let logs = self.link.lock().private_logs(group, &member.did);
+        let seen = logs
+            .into_iter()
+            .filter(|it| self.link.lock().view_for(*it, &member.did).is_some());
+        let visits = join_all(seen.map(|it| self.views.visit(member, it, CONFIRM_PATIENCE))).await;
+        let is_confirmed = visits.iter().flatten().all(|it| it.confirmed);
         let (tab, deadline) = (
             Tab::new(self.clone(), member.did),
             Instant::now() + PATIENCE,
@@ -59,7 +70,7 @@ impl App {
         let (unread, is_partial) = loop {
             tab.reading.refresh().await?;
             let look = Look::new(self, member, &tab, Place::default(), false);
-            let unread = block_in_place(|| look.unread(group));
+            let unread = block_in_place(|| look.unread_with_private(group));
             if !look.is_loading() || Instant::now() > deadline {
                 break (unread, look.is_loading());
             }
@@ -67,16 +78,26 @@ impl App {
         };
         let mut link = self.link.lock();
         let (view, mut as_of) = visit.view(&mut link)?;
-        as_of.stale |= is_partial;
-        let channels = view.core().into_iter().flat_map(|core| &core.channels);
-        let channels = channels.zip(unread).map(|(channel, it)| UnreadChannel {
-            id: channel.id,
-            name: channel.name.clone(),
-            level: it.level,
-            posts: it.posts,
-            mentions: it.mentions,
-            alerts: it.alerts(),
-        });
+        as_of.stale |= is_partial || !is_confirmed;
+        let channels = view
+            .core()
+            .map(|it| it.channels.clone())
+            .unwrap_or_default();
+        let is_seen = |(it, _): &(Channel, _)| {
+            (it.private_log(group)).is_none_or(|log| link.view_for(log, &member.did).is_some())
+        };
+        let channels = channels
+            .into_iter()
+            .zip(unread)
+            .filter(is_seen)
+            .map(|(channel, it)| UnreadChannel {
+                id: channel.id,
+                name: channel.name.clone(),
+                level: it.level,
+                posts: it.posts,
+                mentions: it.mentions,
+                alerts: it.alerts(),
+            });
         let channels = channels.collect();
         Ok(UnreadChannels { as_of, channels })
     }

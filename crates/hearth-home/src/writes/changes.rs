@@ -35,8 +35,8 @@ impl Writes {
             Some(text) => self.views.group_to_change(member, text).await,
             None => self.group_meant(member, &request.change).await,
         };
-        self.fetch_for_revision(member, group.ok()?, post.post)
-            .await
+        let log = self.views.log_with(member, group.ok()?, *post).await.ok()?;
+        self.fetch_for_revision(member, log, post.post).await
     }
 
     #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
@@ -80,7 +80,7 @@ impl Writes {
             return Ok(written);
         }
         let (mut secret, mut invitation, mut is_guess) = (None, None, false);
-        let group = match (&change, group) {
+        let mut group = match (&change, group) {
             (Change::Found { profile }, _) => {
                 return self.found(member, profile.clone(), nonce).await;
             }
@@ -92,7 +92,12 @@ impl Writes {
                 return Err(InviteCode::damaged());
             }
             (_, Some(text)) => {
-                let group = self.views.group_to_change(member, &text).await?;
+                let mut group = self.views.group_to_change(member, &text).await?;
+                if !change.is_for_a_log() {
+                    group = self.link.lock().group_around(group);
+                } else if let Some(&post) = posts_named(&change).first() {
+                    group = self.views.log_with(member, group, post).await?;
+                }
                 let may_wait = !matches!(change, Change::Retract { .. });
                 for post in posts_named(&change) {
                     let found = self
@@ -124,10 +129,16 @@ impl Writes {
                 let matter = Matter::new(text, files, uncached)?;
                 let name = named.insert(channel);
                 // Looking it up again would wait for the disk, which may be syncing verdicts.
-                let channel = match turn.iter().find_map(|it| it.channel_named(group, name)) {
-                    Some(channel) => channel,
+                let (log, channel) = match turn.iter().find_map(|it| it.channel_named(group, name))
+                {
+                    Some(channel) => (group, channel),
                     None => self.channel_id(member, group, name).await?,
                 };
+                if std::mem::replace(&mut group, log) != log && parent.is_some() {
+                    return Err(Error::Invalid(
+                        "a reply must be in the channel of its post".into(),
+                    ));
+                }
                 let parent = parent.map(|parent| parent.post);
                 matter.pinned(|content| Action::Post {
                     channel,
@@ -177,6 +188,9 @@ impl Writes {
             }
             change => plain(self.action(member, group, change).await?),
         };
+        if group.is_channel() && asked.action.content().is_some() {
+            self.await_group(member, group).await?;
+        }
         let composed = (Writing { nonce, ..asked }, parts);
         let edits = match is_guess {
             true => {
@@ -423,7 +437,13 @@ impl Writes {
                 self.with_sight(member, group, Some(&core), action).await?
             }
             Change::Leave {} => Action::Leave {},
-            Change::CreateChannel { name } => Action::CreateChannel { name },
+            Change::CreateChannel { name, role } => match role.filter(|it| !it.is_empty()) {
+                Some(role) => {
+                    let role = role_in(&core().await?, &role)?.id;
+                    Action::CreatePrivateChannel { name, role }
+                }
+                None => Action::CreateChannel { name },
+            },
             Change::CreateRole { spec } => Action::CreateRole { spec },
             Change::Pin { list, post, below } => Action::Pin {
                 list,

@@ -13,6 +13,7 @@ mod merging;
 mod offering;
 mod once;
 mod outbox;
+mod private;
 mod rebasing;
 mod resending;
 mod revising;

@@ -170,7 +170,17 @@ impl Writes {
             Some(name),
         ) = (&mut action, &request.channel)
         {
-            (*channel, *parent) = (self.channel_id(member, group, name).await?, None);
+            let around = self.link.lock().group_around(group);
+            let (log, id) = self.channel_id(member, around, name).await?;
+            if log != group {
+                return Err(Error::Invalid(
+                    "a post cannot be sent again into or out of a private channel; post its text there instead".into(),
+                ));
+            }
+            (*channel, *parent) = (id, None);
+        }
+        if group.is_channel() && action.content().is_some() {
+            self.await_group(member, group).await?;
         }
         for id in objects(&mut action) {
             *id = self.standing_copy(member, *id).await?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hearth_client::{View, Writing};
-use hearth_core::page::Core;
+use hearth_core::page::{Channel, Core};
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::{Body, GetGroup};
 use hearth_core::{Action, Attachment, Blob, Content, EditId, GroupId, Record, Salt, limits, text};
@@ -25,13 +25,14 @@ use crate::views::{CONFIRM_PATIENCE, channel_in};
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
 impl Writes {
-    /// If its channel is known to be open, a post waits only for a view that is about to be fresh.
+    /// The log that a post to a channel goes to, and the channel's id. If that is known to be open, a post waits only for a view that is about to be fresh.
     pub(super) async fn channel_id(
         &self,
         member: &Member,
         group: GroupId,
         name: &str,
-    ) -> Result<EditId, Error> {
+    ) -> Result<(GroupId, EditId), Error> {
+        let found = |it: &Channel| (it.private_log(group).unwrap_or(group), it.id);
         let mut is_doubtful = false;
         if name.parse::<EditId>().is_err() {
             let before = self.link.lock().resting_at(group);
@@ -46,14 +47,14 @@ impl Writes {
             && channel.closed.is_none()
             && !(is_doubtful && self.has_lost_name(member, group, name, channel.id).await)
         {
-            return Ok(channel.id);
+            return Ok(found(channel));
         }
         match self
             .views
             .current_outlook(member, group, CONFIRM_PATIENCE)
             .await
         {
-            Ok(core) => Ok(channel_in(&core, name)?.id),
+            Ok(core) => channel_in(&core, name).map(found),
             Err(unseen) => {
                 let did = member.did;
                 self.driver.save(false).await?;
@@ -64,9 +65,7 @@ impl Writes {
                     channels: last.await?,
                     ..Core::default()
                 };
-                channel_in(&core, name)
-                    .map(|channel| channel.id)
-                    .map_err(|_| unseen)
+                channel_in(&core, name).map(found).map_err(|_| unseen)
             }
         }
     }

@@ -19,6 +19,7 @@ impl Writes {
             self.views.group_named(member, &request.group).await?,
             member.did,
         );
+        let group = self.link.lock().group_around(group);
         let ((), is_wanted) = self
             .returner
             .ask_about(group, did, Vec::new(), |_, _| ())

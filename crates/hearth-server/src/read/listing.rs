@@ -58,7 +58,11 @@ pub(super) async fn groups(
             true => read_own(replicas, id, asker, line).await,
             false => ask(replicas, GetGroup { group: id }, &Asker::Anyone, line).await,
         };
-        Some((id, found))
+        let channels = match &found {
+            Ok(group) if list.own => own_channels(replicas, (id, group), asker, line).await,
+            _ => Vec::new(),
+        };
+        Some([vec![(id, found)], channels].concat())
     };
     let replies = stream::iter(ids).take(EXAMINED).map(look).buffered(AT_ONCE);
     let mut replies = pin!(replies.take_until(tokio::time::sleep(PATIENCE)));
@@ -68,26 +72,27 @@ pub(super) async fn groups(
         && let Some(reply) = replies.next().await
     {
         examined += 1;
-        match reply {
-            Some((group, Ok(Group { stale, core, .. }))) => {
-                found.stale |= stale;
-                let texts = [&core.profile.name, &core.profile.about];
-                if texts
-                    .iter()
-                    .any(|it| query.is_empty() || text::fold(it).contains(&query))
-                {
-                    found.groups.push(ListedGroup {
-                        group,
-                        name: core.profile.name,
-                        about: core.profile.about,
-                        members: core.active,
-                        open: core.profile.open,
-                        approval: core.door.approval,
-                    });
+        for reply in reply.into_iter().flatten() {
+            match reply {
+                (group, Ok(Group { stale, core, .. })) => {
+                    found.stale |= stale;
+                    let texts = [&core.profile.name, &core.profile.about];
+                    if texts
+                        .iter()
+                        .any(|it| query.is_empty() || text::fold(it).contains(&query))
+                    {
+                        found.groups.push(ListedGroup {
+                            group,
+                            name: core.profile.name,
+                            about: core.profile.about,
+                            members: core.active,
+                            open: core.profile.open,
+                            approval: core.door.approval,
+                        });
+                    }
                 }
+                (_, Err(problem)) => found.stale |= !is_refusal(&problem),
             }
-            Some((_, Err(problem))) => found.stale |= !is_refusal(&problem),
-            None => {}
         }
     }
     let passed = places[..examined]
@@ -125,6 +130,35 @@ async fn read_own(
         }),
         read => read,
     }
+}
+
+/// The same for each of a group's private channels, which the catalog does not list.
+async fn own_channels(
+    replicas: &Arc<Replicas>,
+    (group, read): (GroupId, &Group),
+    asker: &Asker,
+    line: Line<'_>,
+) -> Vec<(GroupId, Result<Group, Problem>)> {
+    let logs_of = |it: &Group| {
+        Vec::from_iter(
+            it.core
+                .channels
+                .iter()
+                .filter_map(|it| it.private_log(group)),
+        )
+    };
+    let logs = match read.seq {
+        0 => match ask(replicas, GetGroup { group }, &Asker::Operator, line).await {
+            Ok(whole) => logs_of(&whole),
+            Err(problem) => return vec![(group, Err(problem))],
+        },
+        _ => logs_of(read),
+    };
+    let mut found = Vec::new();
+    for log in logs {
+        found.push((log, read_own(replicas, log, asker, line).await));
+    }
+    found
 }
 
 #[expect(clippy::expect_used, reason = "only a listing names no group")]

@@ -12,7 +12,13 @@ use super::{Session, duration};
 #[derive(Subcommand)]
 pub(crate) enum Command {
     /// Open a channel
-    Create { group: String, name: String },
+    Create {
+        group: String,
+        name: String,
+        /// Make it private: only the owner and this role's holders can read it. That cannot be changed later
+        #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        role: Option<String>,
+    },
     /// List the channels
     List { group: String },
     /// Rename a channel
@@ -46,7 +52,9 @@ pub(crate) enum Command {
 impl Command {
     pub(super) fn run(self, session: &Session) -> Result<ExitCode> {
         match self {
-            Self::Create { group, name } => session.write(group, Change::CreateChannel { name }),
+            Self::Create { group, name, role } => {
+                session.write(group, Change::CreateChannel { name, role })
+            }
             Self::List { group } => {
                 let info = session.home.call(&ShowGroup { group })?;
                 session.show_rows(info.as_of, "channels", &info.channels, |channel| {
@@ -56,7 +64,16 @@ impl Command {
                         (.., 0) => "open".into(),
                         (.., seconds) => format!("slow {seconds}s"),
                     };
-                    format!("{}  {state:<11}  {}", channel.id, channel.name)
+                    let role = info.roles.iter().find(|it| Some(it.id) == channel.role);
+                    let private = role.zip(channel.log).map(|(role, log)| {
+                        format!("  (private, for {}; log {log})", role.spec.name)
+                    });
+                    format!(
+                        "{}  {state:<11}  {}{}",
+                        channel.id,
+                        channel.name,
+                        private.unwrap_or_default()
+                    )
                 })
             }
             Self::Rename {

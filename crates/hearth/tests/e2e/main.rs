@@ -55,6 +55,7 @@ mod ownership;
 mod pairing;
 mod pairs;
 mod private;
+mod private_channels;
 mod processes;
 mod proofs;
 mod published;

@@ -87,8 +87,14 @@ impl Views {
         member: Arc<Member>,
         request: Follow,
     ) -> Result<impl Stream<Item = Vec<Line>>, Error> {
-        let group = self.group_named(&member, &request.group).await?;
-        let visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
+        let mut group = self.group_named(&member, &request.group).await?;
+        let mut visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
+        if let Some(channel) = &request.channel {
+            group = self.log_of(&member, group, channel).await?;
+        }
+        if group != visit.group {
+            visit = self.visit(&member, group, CONFIRM_PATIENCE).await?;
+        }
         let (now, epoch, channel, news, began) = {
             let mut link = self.link.lock();
             let (view, now) = visit.view(&mut link)?;

@@ -262,6 +262,20 @@ impl Group<'_> {
         self.standing == Some(Standing::Active) || self.as_of.seq == 0
     }
 
+    /// Whether the member seems to be among a channel's readers. The host decides whether they are.
+    pub(in crate::web) fn is_in(&self, channel: &page::Channel) -> bool {
+        let Some(role) = channel.private else {
+            return true;
+        };
+        match &self.me {
+            Some((_, row)) => self.is_owner() || row.roles.contains(&role),
+            None => channel.private_log(self.id).is_some_and(|log| {
+                let mut link = self.look.app.link.lock();
+                link.view_for(log, &self.look.me.did).is_some()
+            }),
+        }
+    }
+
     pub(in crate::web) fn is_owner(&self) -> bool {
         self.me
             .as_ref()

@@ -330,7 +330,7 @@ fn elsewhere(action: &Action, core: Option<&Core>) -> Vec<(EditId, String)> {
     let mut others = Vec::from_iter(
         core.channels
             .iter()
-            .filter(|it| it.closed.is_none() && it.id != *channel),
+            .filter(|it| it.closed.is_none() && it.private.is_none() && it.id != *channel),
     );
     others.sort_by_key(|it| is_shut(it));
     others.iter().map(|it| (it.id, it.name.clone())).collect()

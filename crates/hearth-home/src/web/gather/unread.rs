@@ -365,7 +365,26 @@ impl State {
 }
 
 impl Look<'_> {
-    /// What is unread in each channel of a group, by number.
+    /// What is unread in each channel of a group, by number, with the private ones that the member sees.
+    pub(in crate::web) fn unread_with_private(&self, group: GroupId) -> Vec<Unread> {
+        let mut unread = self.unread(group);
+        let logs = {
+            let mut link = self.app.link.lock();
+            let core = link.view_for(group, &self.me.did).and_then(View::core);
+            let channels = core.into_iter().flat_map(|it| &it.channels);
+            let mut logs = Vec::from_iter(channels.map(|it| it.private_log(group)));
+            for log in &mut logs {
+                log.take_if(|it| link.view_for(*it, &self.me.did).is_none());
+            }
+            logs
+        };
+        for (unread, log) in unread.iter_mut().zip(logs) {
+            *unread = log.and_then(|it| self.unread(it).pop()).unwrap_or(*unread);
+        }
+        unread
+    }
+
+    /// What is unread in each channel of one log, by number.
     pub(in crate::web) fn unread(&self, group: GroupId) -> Vec<Unread> {
         let mentions = &self.mentions(group);
         let (did, names) = (self.me.did, mentions.version());

@@ -20,9 +20,10 @@ const STEP: u32 = 50;
 /// Posts shown at most.
 const WINDOW: u32 = 3 * STEP;
 
-/// None is a padlock, which would say that a channel is private.
+/// Only a private channel has a padlock.
 pub(super) fn symbol(channel: &Channel) -> &'static str {
     match (channel.closed, channel.read_only) {
+        _ if channel.private.is_some() => "lock",
         (Some(_), _) => "archive",
         (_, Some(_)) => "megaphone",
         _ => "hash",
@@ -37,9 +38,11 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
     let (look, channels) = (group.look, &group.core.channels);
     let named = place
         .channel
-        .and_then(|id| Some(group.core.channel(&id)?.1));
+        .and_then(|id| Some(group.core.channel(&id)?.1))
+        .filter(|channel| channel.private.is_none());
     let first = channels
         .iter()
+        .filter(|channel| channel.private.is_none())
         .min_by_key(|channel| channel.closed.is_some());
     let Some(channel) = named.or(first) else {
         let content = empty("hash", "No channels yet", "A moderator can open one.");

@@ -31,7 +31,10 @@ pub(super) async fn menu(
     let unsaved = html! {
         @if pending + rejected > 0 { span.count.urgent[rejected > 0] { (pending + rejected) } }
     };
-    let unread: Vec<_> = groups.iter().map(|it| look.unread(it.group)).collect();
+    let unread: Vec<_> = groups
+        .iter()
+        .map(|it| look.unread_with_private(it.group))
+        .collect();
     let own = |page, symbol, label: &str, badge: Markup| {
         let current = (place.group.is_none() && place.page == Some(page)).then_some("page");
         html! { a href=(Place::page(None, page).href()) title=(label) aria-label=(label) aria-current=[current] { (icon(symbol)) (badge) } }
@@ -109,6 +112,8 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u
     };
     let requests = group.core.door.requests.len() as u32 * u32::from(group.may(Permission::Invite));
     let mut channels: Vec<_> = group.core.channels.iter().enumerate().collect();
+    // Whoever manages channels can rename or close one that they cannot read.
+    channels.retain(|(_, it)| group.is_in(it) || group.may(Permission::Channels));
     channels.sort_by_key(|(_, channel)| channel.closed.is_some());
     html! {
         aside #side {
@@ -120,7 +125,7 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u
                 h3 { "Channels" @if group.may(Permission::Channels) { (tool("plus", "New channel", "dialog=channel&object=")) } }
                 @for (number, channel) in channels {
                     @let unread = unread.get(number).copied().unwrap_or_default();
-                    a.item.channel.unread[unread.shows()] href=(Place::channel(group.id, Some(channel.id)).href())
+                    a.item.channel.unread[unread.shows()] href=(Place::channel(channel.private_log(group.id).unwrap_or(group.id), Some(channel.id)).href())
                         aria-current=[(place.channel == Some(channel.id)).then_some("page")] {
                         (icon(super::channel::symbol(channel)))
                         span.clip.grow { bdi { (channel.name) } }

@@ -13,6 +13,7 @@ mod menu;
 mod outbox;
 mod outside;
 mod pins;
+mod private;
 mod reports;
 mod seal;
 mod search;
@@ -20,6 +21,7 @@ mod settings;
 mod thread;
 
 use hearth_core::GroupId;
+use hearth_core::page::Channel;
 use maud::{Markup, html};
 
 use super::gather::{Group, Look};
@@ -81,25 +83,34 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     if place.page.is_none() {
         place.group = place.group.or(followed.first().map(|first| first.group));
     }
-    let group = match place.group {
+    let around = place.group.map(|it| look.app.link.lock().group_around(it));
+    let group = match around {
         Some(id) => Some((id, look.group(id).await)),
         None => None,
     };
-    let (pane, group) = match group {
-        None => (own_pane(look, &groups).await?, None),
-        Some((_, Some(Ok(group)))) => (group_pane(&group, &mut place).await?, Some(group)),
-        Some((id, seen)) => (
-            outside::pane(look, &groups, id, seen.and_then(Result::err)).await?,
-            None,
-        ),
+    let (pane, group, private) = match group {
+        None => (own_pane(look, &groups).await?, None, None),
+        Some((_, Some(Ok(group)))) => {
+            let (pane, private) = pane_within(&group, &mut place).await?;
+            (pane, Some(group), private)
+        }
+        Some((id, seen)) => {
+            let why = seen.and_then(Result::err);
+            (outside::pane(look, &groups, id, why).await?, None, None)
+        }
     };
     if place.channel.is_none() {
         look.tab.reading.close();
     }
-    let menu = menu::menu(look, &place, &followed, group.as_ref()).await?;
-    let dialog = dialogs::dialog(look, group.as_ref()).await?;
+    let shown = private.as_ref().or(group.as_ref());
+    let in_menu = Place {
+        group: around,
+        ..place.clone()
+    };
+    let menu = menu::menu(look, &in_menu, &followed, group.as_ref()).await?;
+    let dialog = dialogs::dialog(look, group.as_ref().zip(shown)).await?;
     let retracted = look.retracted_of_kept().await?;
-    let pending = match &group {
+    let pending = match shown {
         Some(group) => group.count_pending().await?,
         None => 0,
     };
@@ -113,7 +124,8 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
                 (unsent::tally(pending))
                 (pane.tools)
             }
-            @if let Some(group) = &group { (stale_banner(group)) (seal::banner(group)) }
+            @if let Some(shown) = shown { (stale_banner(shown)) }
+            @if let Some(group) = &group { (seal::banner(group)) }
             // Each page has elements of its own, so nothing typed in one shows up in the next.
             div.within id=(format!("{:?}-{}", place.page, place.group.map(|it| it.to_string()).unwrap_or_default())) {
                 (pane.content)
@@ -121,7 +133,7 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
         }
         (pane.beside)
         (dialog)
-        @if let Some(group) = &group { (completions::list(group)) }
+        @if let Some(shown) = shown { (completions::list(shown)) }
         @for post in retracted { span hidden data-retracted=(post) {} }
     };
     let alerts = (menu.alerts > 0).then(|| format!("({}) ", menu.alerts));
@@ -137,6 +149,48 @@ async fn own_pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pane, Erro
         Some(Page::Records) => data::records(look, groups).await,
         _ => Ok(groups::pane(look)),
     }
+}
+
+/// The pane of a place in a group, and the private channel's log that it shows, if any.
+async fn pane_within<'a>(
+    group: &Group<'a>,
+    place: &mut Place,
+) -> Result<(Pane, Option<Group<'a>>), Error> {
+    let is_listed = matches!(place.page, Some(Page::Search | Page::Pins));
+    let is_named = |it: &&Channel| match place.group == Some(group.id) {
+        true => place.page.is_none() && place.channel == Some(it.id),
+        false => (place.page.is_none() || is_listed) && it.private_log(group.id) == place.group,
+    };
+    let named = group.core.channels.iter().find(is_named);
+    let private = named.and_then(|it| Some((it, it.private_log(group.id)?)));
+    place.group = Some(private.map_or(group.id, |(_, log)| log));
+    let mut opened = None;
+    if let Some((channel, log)) = private {
+        let seen = if group.is_in(channel) {
+            group.look.group(log).await
+        } else {
+            None
+        };
+        match seen {
+            Some(Ok(seen)) => opened = Some(seen),
+            seen => {
+                (place.page, place.channel) = (None, Some(channel.id));
+                group.look.tab.reading.close();
+                let why = seen.and_then(Result::err);
+                return Ok((private::shut(group, channel, why).await?, None));
+            }
+        }
+    }
+    let shown = opened.as_ref().unwrap_or(group);
+    let mut pane = group_pane(shown, place).await?;
+    if let Some(page) = place.page.filter(|_| is_listed) {
+        pane.content = html! { (private::tabs(group, page, shown.id)) (pane.content) };
+    } else if let Some((channel, _)) = private {
+        let note = html! { small.readers { (icon("lock")) span { "Only " (private::readers(group, channel)) " can read this channel." } } };
+        pane.content = html! { (note) (pane.content) };
+        pane.symbol = "lock";
+    }
+    Ok((pane, opened))
 }
 
 async fn group_pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error> {
@@ -166,7 +220,7 @@ fn stale_banner(group: &Group) -> Markup {
 }
 
 fn group_name(groups: &[GroupSummary], id: GroupId) -> &str {
-    let found = groups.iter().find(|it| it.group == id);
+    let found = groups.iter().find(|it| it.group.contains_log(&id));
     found
         .and_then(|it| it.name.as_deref())
         .unwrap_or("a private group")

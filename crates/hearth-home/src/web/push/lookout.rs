@@ -144,10 +144,17 @@ impl Notice {
             false => "There are new posts",
         };
         let mut link = look.app.link.lock();
+        let around = link.group_around(group);
+        let title = link
+            .view_for(around, &look.me.did)?
+            .core()?
+            .profile
+            .name
+            .clone();
         let core = link.view_for(group, &look.me.did)?.core()?;
         let channel = core.channels.get(usize::from(channel))?;
         Some(Self {
-            title: core.profile.name.clone(),
+            title,
             body: format!("{news} in #{}", channel.name),
             tag: channel.id.to_string(),
             address: Place::channel(group, Some(channel.id)).at(index).href(),

@@ -4,7 +4,7 @@ use std::fs;
 
 use rand::prelude::*;
 
-use super::{Device, HOUSE, MODERATOR, Post, Power, Story};
+use super::{Device, HOUSE, MODERATOR, Post, Power, ROLE, STAFFED, Story};
 use crate::harness::{Cli, Fields, PENDING, REJECTED, Ran, eventually};
 use crate::home_disks::fill;
 use crate::keys::add_device;
@@ -12,7 +12,7 @@ use crate::keys::add_device;
 impl Story {
     pub(super) fn draw_event(&mut self) {
         let member = self.rng.random_range(0..self.members.len());
-        match self.rng.random_range(0..30) {
+        match self.rng.random_range(0..32) {
             0..5 => self.post(member),
             5..7 => self.revise(member),
             7..9 => self.retract(member),
@@ -35,6 +35,7 @@ impl Story {
             25 => self.recover(member),
             26 => self.back_up(),
             27..29 => self.restore(),
+            29..31 => self.give_or_take_role(member),
             _ if self.free_disk() => {}
             _ => {
                 self.diary.push("the house's disk is full".into());
@@ -166,6 +167,15 @@ impl Story {
                 self.run(member, &device, &[deed, group]);
             }
         }
+    }
+
+    fn give_or_take_role(&mut self, member: usize) {
+        let deed = *["give", "take"].choose(&mut self.rng).unwrap();
+        let (group, did) = (
+            self.groups[STAFFED].clone(),
+            self.members[member].did.clone(),
+        );
+        self.moderate(&["role", deed, &group, ROLE, &did]);
     }
 
     /// Starts a personal server that is to become a member's.

@@ -1,7 +1,7 @@
 //! Members' records through random sequences of events, since most faults come where two features meet.
 //!
 //! Three members begin on one shared personal server, the *house*, whose disk is small. A moderator on
-//! another server owns a public and a private group. A seed draws the [events], though not their timing.
+//! another server owns a public group, a private one, and one whose `general` is a private channel. A seed draws the [events], though not their timing.
 //! Each `flush` that exits with 0 is [checked](checks) at once, and everything is at the end.
 //!
 //! `PAIRS_SEEDS=100..300 PAIRS_JOBS=8 cargo test -p hearth --test e2e pairs:: -- --nocapture` runs other seeds.
@@ -21,6 +21,9 @@ use crate::harness::{Cli, Dev, Fields, skip};
 const EVENTS: usize = 30;
 const HOUSE: &str = "house";
 const MODERATOR: &str = "home-b";
+/// Which of the groups has the private channel, and the role that it is for.
+const STAFFED: usize = 2;
+const ROLE: &str = "staff";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Power {
@@ -72,7 +75,7 @@ struct Story {
     outside: TempDir,
     rng: SmallRng,
     moderator: Cli,
-    groups: [String; 2],
+    groups: [String; 3],
     members: Vec<Member>,
     servers: BTreeMap<String, Power>,
     posts: Vec<Post>,
@@ -92,7 +95,11 @@ impl Story {
         house.housemate("operator");
         let residents = ["ann", "bo", "cy"].map(|name| house.housemate(name));
         let all = &residents.each_ref();
-        let groups = [moderator.found_with(all), moderator.found_private_with(all)];
+        let groups = [
+            moderator.found_with(all),
+            moderator.found_private_with(all),
+            moderator.found_with(all),
+        ];
         let member = |cli: &Cli| {
             let phrase = cli.ok(&["key", "phrase"]).text("phrase");
             let (did, devices) = (cli.did(), vec![Device::new(HOUSE, cli.typing(&phrase))]);
@@ -103,7 +110,13 @@ impl Story {
                 is_evicted: false,
             }
         };
-        dev.back_up_host();
+        // For odd seeds a restore can lose the channel itself.
+        let mut steps: [&dyn Fn(); 2] = [
+            &|| open_private_channel(&moderator, &groups[STAFFED], all),
+            &|| dev.back_up_host(),
+        ];
+        steps.rotate_left(seed as usize % 2);
+        steps.iter().for_each(|step| step());
         Self {
             dev,
             _disk: disk,
@@ -142,6 +155,17 @@ impl Story {
             Power::Online => self.dev.restart(server),
         }
     }
+}
+
+/// Puts a private channel in the place of a group's first.
+fn open_private_channel(owner: &Cli, group: &str, holders: &[&Cli]) {
+    owner.ok(&["role", "create", group, ROLE]);
+    for holder in holders {
+        owner.ok(&["role", "give", group, ROLE, &holder.did()]);
+    }
+    owner.ok(&["channel", "rename", group, "general", "lobby"]);
+    owner.ok(&["channel", "create", group, "general", "--role", ROLE]);
+    holders.iter().for_each(|it| _ = it.texts(group));
 }
 
 impl Device {

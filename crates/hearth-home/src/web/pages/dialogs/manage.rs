@@ -70,11 +70,22 @@ pub(super) fn channel(group: &Group) -> Content {
     }
     let fields = html! {
         (name_field("change/create_channel/name", ""))
-        small { "Everyone who can read the group can read all its channels." }
+        (field("Who can read it", html! {
+            select name="change/create_channel/role" {
+                option value="" selected { "Everyone who can read the group" }
+                @for role in &group.core.roles { option value=(role.id) { "Private: the holders of " (role.spec.name) } }
+            }
+        }))
+        small {
+            "A private channel is for the owner and the holders of one role"
+            @if group.core.roles.is_empty() { ", so make a role first" }
+            ". Others can learn its name. This choice cannot be changed."
+        }
         (submit("Open the channel"))
     };
     let change = Change::CreateChannel {
         name: String::new(),
+        role: Some(String::new()),
     };
     (
         "New channel".into(),

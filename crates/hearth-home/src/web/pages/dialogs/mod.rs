@@ -31,9 +31,13 @@ const KEYS: [(&[&str], &str); 12] = [
     (&["Esc"], "Back to the box, or close"),
 ];
 
-pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result<Markup, Error> {
+/// `open` is the group, and the log whose posts are shown. That is another in a private channel.
+pub(super) async fn dialog(
+    look: &Look<'_>,
+    open: Option<(&Group<'_>, &Group<'_>)>,
+) -> Result<Markup, Error> {
     let place = &look.place;
-    let content = match (place.dialog, group) {
+    let content = match (place.dialog, open) {
         (Some(Dialog::Keys), _) => Some(keys()),
         (Some(Dialog::Text), _) => match place.object {
             Some(id) => post::own_text(look, id).await?,
@@ -48,14 +52,16 @@ pub(super) async fn dialog(look: &Look<'_>, group: Option<&Group<'_>>) -> Result
                 | Dialog::Report
                 | Dialog::Image),
             ),
-            Some(group),
-        ) => post::dialog(group, kind).await?,
-        (Some(Dialog::Member), Some(group)) => place.member.map(|did| member::dialog(group, did)),
-        (Some(Dialog::Name), Some(group)) => Some(member::own_name(group)),
-        (Some(Dialog::Channel), Some(group)) => Some(manage::channel(group)),
-        (Some(Dialog::Notify), Some(group)) => notify::dialog(group),
-        (Some(Dialog::Role), Some(group)) => Some(manage::role(group)),
-        (Some(Dialog::Invite), Some(group)) => Some(manage::invite(group).await?),
+            Some((_, log)),
+        ) => post::dialog(log, kind).await?,
+        (Some(Dialog::Member), Some((group, _))) => {
+            place.member.map(|did| member::dialog(group, did))
+        }
+        (Some(Dialog::Name), Some((group, _))) => Some(member::own_name(group)),
+        (Some(Dialog::Channel), Some((group, _))) => Some(manage::channel(group)),
+        (Some(Dialog::Notify), Some((_, log))) => notify::dialog(log),
+        (Some(Dialog::Role), Some((group, _))) => Some(manage::role(group)),
+        (Some(Dialog::Invite), Some((group, _))) => Some(manage::invite(group).await?),
     };
     Ok(html! {
         @if let (Some(kind), Some((title, content))) = (place.dialog, content) {

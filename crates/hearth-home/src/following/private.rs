@@ -1,0 +1,49 @@
+//! How the logs of private channels are tied to their groups here.
+
+use hearth_client::{Applied, View};
+use hearth_core::{Did, Effect, GroupId, MemberNo};
+
+use crate::link::Link;
+
+impl Link {
+    /// The group whose private channel has this log, if that is followed. Any other is its own.
+    pub(crate) fn group_around(&self, log: GroupId) -> GroupId {
+        if !log.is_channel() {
+            return log;
+        }
+        let view = self.connection.peek().view(log);
+        let named = view.and_then(|it| Some(it.core()?.within?.group));
+        let is_its_group = |it: &GroupId| *it != log && it.contains_log(&log);
+        let found = || self.groups.keys().copied().find(is_its_group);
+        named.or_else(found).unwrap_or(log)
+    }
+
+    /// The logs of a group's private channels that a member has to do with, whether or not they are still in them.
+    pub(crate) fn private_logs(&self, group: GroupId, member: &Did) -> Vec<GroupId> {
+        let is_theirs =
+            |log: &GroupId| *log != group && group.contains_log(log) && self.follows(*log, member);
+        self.groups.keys().copied().filter(is_theirs).collect()
+    }
+
+    /// Notes that the member with this number, or else anyone, may have been let into a group's private channels.
+    pub(crate) fn review_channels(&mut self, group: GroupId, whom: Option<MemberNo>) {
+        let core = self.connection.peek().view(group).and_then(View::core);
+        if core.is_some_and(|it| it.channels.iter().any(|it| it.private.is_some())) {
+            self.channels_due.entry(group).or_default().insert(whom);
+        }
+    }
+
+    /// The same for whomever these entries may have let in.
+    pub(crate) fn review_channels_after(&mut self, group: GroupId, entries: &[Applied]) {
+        for Applied { entry, .. } in entries {
+            match entry.effect {
+                Effect::AssignRole {
+                    member, on: true, ..
+                }
+                | Effect::Owner { member, .. } => self.review_channels(group, Some(member)),
+                Effect::Channel { role: Some(_), .. } => self.review_channels(group, None),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Private channels, as members, housemates and peers meet them.
+
+use std::fs;
+
+use crate::harness::{Cli, Dev, Fields, Tab, eventually};
+
+/// Gives a group the role `staff`, with these holders, and the private channel `back`. Returns the id of its log.
+fn open_back_room(owner: &Cli, group: &str, holders: &[&Cli]) -> String {
+    owner.ok(&["role", "create", group, "staff", "--permissions", "hide"]);
+    for holder in holders {
+        owner.ok(&["role", "give", group, "staff", &holder.did()]);
+    }
+    owner.ok(&["channel", "create", group, "back", "--role", "staff"]);
+    owner.fresh(&["channel", "list", group])["channels"][1].text("log")
+}
+
+fn texts(member: &Cli, group: &str) -> Vec<String> {
+    let posts = member.fresh(&["read", group, "back"]);
+    let posts = posts["posts"].as_array().unwrap().iter();
+    posts
+        .map(|it| it["text"].as_str().unwrap_or("(none)").into())
+        .collect()
+}
+
+/// No command and no page tells `outsider` anything of the post at `uri`, whose text and file have the word "secret".
+fn assert_outside(dev: &Dev, outsider: &Cli, (group, log): (&str, &str), uri: &str) {
+    let copy = &dev.dir().join("copy").display().to_string();
+    let refused: [&[&str]; 10] = [
+        &["read", group, "back"],
+        &["read", log, "back"],
+        &["follow", group, "back"],
+        &["search", group, "in:back", "plans"],
+        &["search", log, "plans"],
+        &["members", log],
+        &["pins", log],
+        &["show", uri, "--group", log],
+        &["save", uri, copy, "--group", log],
+        &["export", log, copy],
+    ];
+    for args in refused {
+        let ran = outsider.run(args);
+        assert!(
+            ran.code == 1 && !ran.out.contains("secret"),
+            "{args:?}: {ran:?}"
+        );
+    }
+    let others: [&[&str]; 4] = [
+        &["search", group, "plans"],
+        &["show", uri],
+        &["unread", group],
+        &["records"],
+    ];
+    for args in others {
+        let ran = outsider.run(args);
+        assert!(
+            !ran.out.contains("secret") && !ran.out.contains("back"),
+            "{args:?}: {ran:?}"
+        );
+    }
+    let mut tab = Tab::open(outsider);
+    for place in ["", "&page=search&q=plans", "&page=pins"] {
+        assert!(
+            !tab.look(&format!("group={log}{place}"))
+                .1
+                .contains("secret")
+        );
+    }
+}
+
+#[test]
+fn only_the_owner_and_the_holders_read_it_also_among_housemates_and_peers() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let (housemate, stranger) = (holder.housemate("housemate"), dev.add_home("stranger"));
+    let group = &owner.found_with(&[&holder, &housemate, &stranger]);
+    let log = &open_back_room(&owner, group, &[&holder]);
+    let file = &dev.dir().join("file").display().to_string();
+    fs::write(file, "a secret file").unwrap();
+    let uri = &(owner.ok(&[
+        "post",
+        group,
+        "back",
+        "secret plans, @everyone",
+        "--attach",
+        file,
+    ]))
+    .text("uri");
+    owner.ok(&["pin", uri, "--group", group]);
+
+    eventually("the holder's server has found it unasked", || {
+        holder.ok(&["unread", group])["channels"][1]["mentions"] == 1
+    });
+    holder.ok(&["post", group, "back", "agreed", "--reply-to", uri]);
+    holder.ok(&["react", uri, "👍", "--group", group]);
+    assert_eq!(texts(&holder, group), ["secret plans, @everyone", "agreed"]);
+    let found = holder.fresh(&["search", group, "in:back", "plans"]);
+    assert_eq!(found.column("posts", "uri"), [uri.as_str()]);
+    assert!(!holder.run(&["group", "list"]).out.contains("back"));
+
+    stranger.meet_once(&holder);
+    for outsider in [&housemate, &stranger] {
+        assert_outside(&dev, outsider, (group, log), uri);
+        assert_eq!(
+            outsider.rejected(&["post", group, "back", "let me in"]),
+            "not_member"
+        );
+    }
+    assert_eq!(dev.files_holding("stranger", "secret").len(), 0);
+}
+
+#[test]
+fn whoever_loses_the_role_while_offline_gets_nothing_later_and_still_retracts_from_a_new_device() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_private_with(&[&holder]);
+    let log = &open_back_room(&owner, group, &[&holder]);
+    let posts = ["first", "second"].map(|it| holder.ok(&["post", group, "back", it]).text("uri"));
+    dev.go_offline("home-b");
+    owner.ok(&["role", "take", group, "staff", &holder.did()]);
+    let uri = &owner
+        .ok(&["post", group, "back", "secret plans"])
+        .text("uri");
+    holder.meet_once(&owner);
+    dev.go_online("home-b");
+    eventually("they hear of it", || {
+        holder.run(&["read", group, "back"]).code == 1
+    });
+    assert_outside(&dev, &holder, (group, log), uri);
+    assert_eq!(dev.files_holding("home-b", "secret").len(), 0);
+    holder.ok(&["retract", &posts[0], "--group", group]);
+
+    owner.ok(&["ban", group, &holder.did()]);
+    let phrase = holder.ok(&["key", "phrase"]).text("phrase");
+    dev.kill("home-b");
+    let new = dev.add_home("new").typing(&phrase);
+    eventually("it is recovered", || {
+        new.run(&["account", "recover", "--no-fetch"]).code == 0
+    });
+    eventually("the records are fetched", || {
+        new.run(&["fetch-records"]).code == 0
+    });
+    assert_eq!(new.records(group), ["second"]);
+    new.ok(&["retract-all", group]);
+    assert_eq!(texts(&owner, group), ["(none)", "(none)", "secret plans"]);
+}
+
+#[test]
+fn a_post_never_overtakes_its_authors_ban_of_a_reader() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_with(&[&holder]);
+    open_back_room(&owner, group, &[&holder]);
+    texts(&owner, group);
+    dev.go_offline("home-a");
+    owner.queue(&["post", group, "back", "before"]);
+    owner.queue(&["ban", group, &holder.did()]);
+    assert!(
+        owner
+            .fails(&["post", group, "back", "after"])
+            .contains("takes a reader")
+    );
+    dev.go_online("home-a");
+    owner.ok(&["flush"]);
+    owner.ok(&["post", group, "back", "after"]);
+    assert_eq!(texts(&owner, group), ["before", "after"]);
+}
+
+#[test]
+fn a_lost_channel_returns_with_its_posts_and_without_those_who_had_lost_it() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let former = dev.add_home("former");
+    let group = &owner.found_with(&[&holder, &former]);
+    dev.back_up_host();
+    let log = &open_back_room(&owner, group, &[&holder, &former]);
+    former.ok(&["post", group, "back", "goodbye"]);
+    owner.ok(&["role", "take", group, "staff", &former.did()]);
+    owner.ok(&["timeout", group, &holder.did(), "0s"]);
+    let uri = &holder
+        .ok(&["post", group, "back", "secret plans"])
+        .text("uri");
+    dev.lose_all_since_the_backup();
+
+    eventually("all is back", || {
+        let read = holder.run(&["read", group, "back"]).out;
+        assert!(!former.run(&["read", group, "back"]).out.contains("secret"));
+        read.contains("goodbye") && read.contains("secret plans")
+    });
+    assert_outside(&dev, &former, (group, log), uri);
+    holder.ok(&["post", group, "back", "and on we go"]);
+    for log in [group, log] {
+        let export = &dev.dir().join(log).display().to_string();
+        owner.ok(&["export", log, export]);
+        owner.ok(&["audit", export]);
+    }
+}
+
+#[test]
+fn an_unseen_loss_of_the_role_keeps_the_channel_sealed_until_its_maker_is_back() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let former = dev.add_home("former");
+    let group = &owner.found_with(&[&holder, &former]);
+    open_back_room(&owner, group, &[&holder, &former]);
+    texts(&former, group);
+    dev.back_up_host();
+    owner.ok(&["role", "take", group, "staff", &former.did()]);
+    let post = holder.ok(&["post", group, "back", "secret plans"]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    eventually("it is back", || holder.edit(&post)["why"] == "withheld");
+    assert!(!former.run(&["read", group, "back"]).out.contains("secret"));
+    dev.restart("home-a");
+    eventually("the holder reads it", || {
+        owner
+            .run(&["read", group, "back"])
+            .out
+            .contains("secret plans")
+            && holder
+                .run(&["read", group, "back"])
+                .out
+                .contains("secret plans")
+    });
+    former.fails(&["read", group, "back"]);
+    assert_eq!(dev.files_holding("former", "secret").len(), 0);
+}
