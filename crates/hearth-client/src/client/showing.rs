@@ -33,9 +33,12 @@ impl Client {
     pub(super) fn show_attestations(&mut self) {
         self.session.attested.retain(|group, ((epoch, seq), _)| {
             let view = self.followers.get(group).map(|it| &it.view);
-            !view.is_some_and(|it| {
-                it.seen.is_some() && (it.epoch(), it.seq()) >= (Some(*epoch), *seq)
-            })
+            // A group that is set aside may show a checkpoint beyond its view.
+            let reach = view.and_then(|it| {
+                let (_, _, shown) = it.seen.as_ref()?.unverified().ok()?.reach();
+                Some((it.epoch(), it.seq().max(shown)))
+            });
+            reach < Some((Some(*epoch), *seq))
         });
         for (_, seen) in self.session.attested.clone().into_values() {
             self.session.send(ClientMessage::Seen(seen));

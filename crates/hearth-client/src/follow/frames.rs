@@ -235,21 +235,27 @@ impl Follower {
         retracted
     }
 
-    /// Holds the view against a checkpoint that the frames have reached.
+    /// Holds the view against a checkpoint that the frames have reached. A group that is set aside keeps it to show.
     pub(crate) fn checkpoint(&mut self, session: &mut Session, signed: &Signed<Checkpoint>) {
-        if !self.subscribed || self.options.light {
+        if !self.subscribed && !self.is_aside() || self.options.light {
             return;
         }
         let host = self.host(session);
         let checked = signed.verify(host).and_then(|checkpoint| {
             session.signed_by(host, signed.serial())?;
             let current = self.in_epoch(session, checkpoint.epoch)?;
-            Ok((current && checkpoint.seq <= self.view.seq).then_some(checkpoint))
+            Ok(current.then_some(checkpoint))
         });
         match checked {
             Err(invalid) => self.fault(session, invalid),
-            Ok(None) => {}
-            Ok(Some(checkpoint)) => {
+            Ok(Some(checkpoint)) if self.is_aside() => {
+                let held = self.view.seen.as_ref().and_then(|it| it.unverified().ok());
+                let reach = (self.view.group, checkpoint.epoch, checkpoint.seq);
+                if checkpoint.seq >= self.view.seq && held.is_none_or(|it| it.reach() <= reach) {
+                    self.view.seen = Some(signed.clone().into());
+                }
+            }
+            Ok(Some(checkpoint)) if checkpoint.seq <= self.view.seq => {
                 let history = self.view.history.as_mut();
                 let root = history.and_then(|history| history.root_at(checkpoint.seq));
                 if root.is_some_and(|root| root != checkpoint.log_root) {
@@ -257,6 +263,7 @@ impl Follower {
                 }
                 self.passed_checkpoint(session, checkpoint.seq);
             }
+            Ok(_) => {}
         }
     }
 

@@ -5,7 +5,7 @@ use hearth_core::wire::{ClientMessage, Problem, Reply, ServerMessage, Summary};
 use hearth_core::{Action, Seq};
 
 use crate::host::device;
-use crate::world::World;
+use crate::world::{Health, World};
 
 /// Longer than the time between two signed summaries.
 const PATIENCE_MS: u64 = 150_000;
@@ -55,6 +55,31 @@ fn assert_recovers_from(lie: fn(&mut Summary)) {
     world.run(30_000);
     assert_eq!(world.dials, dials);
     assert!(world.sent.len() - sent < 20, "{:?}", &world.sent[sent..]);
+}
+
+#[test]
+fn a_group_that_is_set_aside_shows_the_furthest_genuine_checkpoint_on_its_next_connection() {
+    let mut world = lied_to(|_| {});
+    let mut checkpoint = || {
+        world.host.chatter(3);
+        world.host.flush();
+        world.host.checkpoint().unwrap()
+    };
+    let [older, newer, mut forged] = [(); 3].map(|()| checkpoint());
+    forged.sig = older.sig;
+    for signed in [newer.clone(), older, forged] {
+        let (socket, message) = (world.socket(), ServerMessage::Checkpoint(signed).encode());
+        world.client.receive(socket, &message);
+    }
+    world.sent.clear();
+    let server = world.server();
+    world.health[server] = Health::Dead;
+    world.run(10_000);
+    let shown = world
+        .sent
+        .iter()
+        .find(|it| matches!(it, ClientMessage::Seen(_)));
+    assert_eq!(shown, Some(&ClientMessage::Seen(newer.into())));
 }
 
 #[test]

@@ -20,7 +20,7 @@ const RELAYS_UNANSWERED: usize = 32 << 10;
 /// One connection's questions.
 pub(crate) struct Endorsing {
     caller: Arc<Caller>,
-    /// Absent until the first, since most connections to a node ask none.
+    /// A client has none once it is answered, which spares each turn of its connection a cold read.
     answers: Option<FuturesUnordered<BoxFuture<'static, Outgoing>>>,
 }
 
@@ -53,7 +53,11 @@ impl Part for Endorsing {
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         match self.answers.as_mut().map(|it| it.poll_next_unpin(cx)) {
-            Some(Poll::Ready(Some(answer))) => Poll::Ready(answer),
+            Some(Poll::Ready(Some(answer))) => {
+                self.answers
+                    .take_if(|it| it.is_empty() && !self.caller.is_vouched());
+                Poll::Ready(answer)
+            }
             _ => Poll::Pending,
         }
     }

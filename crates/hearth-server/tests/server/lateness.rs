@@ -6,7 +6,7 @@ use hearth_core::wire::{Beat, ClientMessage, ServerMessage};
 use tokio::time::sleep;
 
 use crate::feeds::founded;
-use crate::reader::{Reader, after};
+use crate::reader::{Reader, after, connect};
 use crate::sieve::sieve;
 use crate::support::eventually;
 
@@ -49,6 +49,31 @@ async fn a_relay_whose_nodes_talk_but_confirm_nothing_says_so_until_it_loses_the
     (1..=3).for_each(|node| cluster.kill(node));
     eventually("it no longer does", async || {
         (!reader.is_told_late().await).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_relay_says_that_a_live_edit_only_waits_without_asking_its_node() {
+    let (cluster, _, owner, group) = founded(1).await;
+    // Nothing of any guest's reaches the node, so no word can be the node's.
+    let is_guests = |it: &ClientMessage| matches!(it, ClientMessage::Carried(_));
+    let relay = cluster.relay(&[sieve(cluster.address(1), is_guests).await]);
+    eventually("it says so", async || {
+        let mut writer = connect(relay.address()).await;
+        writer.send_runs(&owner.posts(group, 1)).await;
+        writer.send(ClientMessage::Ping(Beat { token: 1 })).await;
+        writer.send(ClientMessage::Ping(Beat { token: 2 })).await;
+        loop {
+            match writer.receive_any().await? {
+                ServerMessage::Answers(it) => return it.runs.is_empty().then_some(()),
+                ServerMessage::Pong(Beat { token: 3 }) => return None,
+                ServerMessage::Pong(Beat { token: 2 }) => {
+                    writer.send(ClientMessage::Ping(Beat { token: 3 })).await;
+                }
+                _ => {}
+            }
+        }
     })
     .await;
 }

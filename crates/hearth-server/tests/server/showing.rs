@@ -2,9 +2,10 @@
 
 use hearth_core::proof::ViewHeader;
 use hearth_core::wire::call::GetView;
-use hearth_core::wire::{Beat, ClientMessage, Hold};
+use hearth_core::wire::{Beat, ClientMessage, Hold, ServerMessage};
 use hearth_core::{SecretKey, Signed};
 
+use crate::feeds::founded;
 use crate::loss::{back_up, restore, until_halted};
 use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member};
@@ -45,6 +46,42 @@ async fn a_forged_view_does_not_stand_in_for_the_genuine_proof_of_its_claim() {
         reader.client.send(ClientMessage::Seen(header.into())).await;
     }
     until_halted(&cluster, 1, &[group]).await;
+}
+
+#[tokio::test]
+async fn a_cold_relay_shows_a_proof_that_is_not_the_furthest_though_its_client_leaves_at_once() {
+    let (cluster, _, group, lost) = forked().await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let (further, mut client) = (
+        view_of(&cluster, group).await,
+        connect(relay.address()).await,
+    );
+    for header in [further, lost] {
+        client.send(ClientMessage::Seen(header.into())).await;
+    }
+    client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+    while !matches!(client.receive_any().await.unwrap(), ServerMessage::Pong(_)) {}
+    drop(client);
+    until_halted(&cluster, 1, &[group]).await;
+}
+
+#[tokio::test]
+async fn a_reader_of_summaries_is_sent_a_checkpoint_to_show() {
+    let (cluster, _, owner, group) = founded(1).await;
+    cluster.until_checkpoint(1, group, 2).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    while !matches!(
+        reader.client.receive().await.unwrap(),
+        ServerMessage::Checkpoint(_)
+    ) {}
+    let mut client = connect(relay.address()).await;
+    client.summary(group, 0, Some(&owner)).await.unwrap();
+    let next = client.receive().await;
+    assert!(
+        matches!(next, Some(ServerMessage::Checkpoint(_))),
+        "{next:?}"
+    );
 }
 
 #[tokio::test]

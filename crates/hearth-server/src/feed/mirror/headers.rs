@@ -17,7 +17,7 @@ type Claim = [u8; 8];
 #[derive(Default)]
 pub(super) struct Headers {
     sent: Recent<Claim, (), REMEMBERED>,
-    /// They are apart, or a busy group's frames would soon push them out.
+    /// With the checkpoints. They are apart, or a busy group's frames would soon push them out.
     shown: Recent<Claim, (), REMEMBERED>,
 }
 
@@ -41,6 +41,14 @@ impl Headers {
     pub(super) fn note_sent(this: &Mutex<Self>, header: &Seen) {
         let claim = short(&cbor::encode(header));
         this.lock().sent.insert(claim, ());
+    }
+
+    /// Takes a checkpoint from the supplier.
+    pub(super) fn note_checkpoint(this: &Mutex<Self>, checkpoint: &Seen) {
+        if let Ok(statement) = checkpoint.unverified() {
+            let claim = claim_of(checkpoint, &statement);
+            this.lock().shown.insert(claim, ());
+        }
     }
 
     fn has(&self, claim: &Claim) -> bool {

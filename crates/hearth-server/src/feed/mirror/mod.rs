@@ -66,6 +66,10 @@ impl Mirror {
         Headers::note_sent(&self.headers, header);
     }
 
+    pub(super) fn note_checkpoint(&self, checkpoint: &Seen) {
+        Headers::note_checkpoint(&self.headers, checkpoint);
+    }
+
     /// The host may have been put back from images before the next supplier is found.
     pub(super) fn lose_supplier(&self) {
         *self.headers.lock() = Headers::default();

@@ -68,6 +68,13 @@ impl Proofs {
         true
     }
 
+    /// The client has left, and may have dropped those that still wait for something newer.
+    pub(super) fn leave_to(&mut self, lookout: &Lookout) {
+        if self.release(Some(lookout)) {
+            (self.by_group.values().flatten()).for_each(|it| lookout.pass_on(it));
+        }
+    }
+
     /// Those of one group, oldest first.
     pub(super) fn of(&self, group: &GroupId) -> &[Seen] {
         self.by_group.get(group).map_or(&[], Vec::as_slice)

@@ -9,7 +9,7 @@ use hearth_core::wire::{Answered, Beat, ClientMessage, Outcome, Submission, Subm
 use hearth_core::{Answer, GroupId, Wait, limits};
 
 use crate::admission::outline_of;
-use crate::upstream::{Carrier, Guest};
+use crate::upstream::{Carrier, Guest, Lane};
 
 /// The most pings that wait for a node's pong. The relay answers any more itself.
 const PINGS: usize = 64;
@@ -210,11 +210,21 @@ impl Seat {
         is_passed
     }
 
-    /// A node answers a ping with a word on the runs that wait there.
-    pub(super) fn nudge(&mut self) {
-        if !self.flights.is_empty() && self.pings.is_empty() {
+    /// Has its node say that the runs only wait, if any do, unless the relay can. Says whether that is so.
+    ///
+    /// The word means only that the node is there and is not cut off, which the link's own pings show. To ask for each
+    /// client would load a node in proportion to its lateness. For backlog it also brings credit.
+    pub(super) fn nudge(&mut self) -> bool {
+        let carrier = &self.carrier;
+        if self.flights.is_empty() || !self.pings.is_empty() {
+            return false;
+        }
+        let is_known =
+            carrier.lane == Lane::Live && carrier.link.is_to_node() && carrier.is_fit(None);
+        if !is_known {
             self.send_ping(None);
         }
+        is_known
     }
 
     pub(super) fn send_ping(&mut self, theirs: Option<Beat>) {
