@@ -3,7 +3,7 @@
 //! On one machine all processes share the system's monotonic clock. A worker on another host
 //! measures its distance from the coordinator's clock, and adds it.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -40,6 +40,12 @@ impl Clock {
     pub(crate) fn now(self) -> Micros {
         let time = clock_gettime(ClockId::Monotonic);
         time.tv_sec * SECOND + time.tv_nsec / 1000 + self.offset
+    }
+
+    /// The system's time at `moment`, in seconds since 1970.
+    pub(crate) fn unix_s(self, moment: Micros) -> f64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        now.as_secs_f64() + (moment - self.now()) as f64 / 1e6
     }
 
     /// How long until `moment`.

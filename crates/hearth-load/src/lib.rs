@@ -25,7 +25,8 @@ pub use gauge::{Counts, Spent, Steal, ThreadTime};
 pub use measure::{CheckResult, Coverage, Figure, MetricResult, Summary};
 pub use plan::Sent;
 pub use report::{
-    Complaints, Cores, Injected, Outcome, Phase, Pooled, ProcessReport, Report, Work, Yield,
+    Complaints, Cores, Injected, LoadMachine, Outcome, Phase, Pooled, ProcessReport, Report, Work,
+    Yield,
 };
 pub use run::{Options, run};
 pub use worker::{Specimen, work};

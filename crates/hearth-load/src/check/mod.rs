@@ -36,7 +36,7 @@ pub use self::nodes::NodeLogs;
 pub use self::record::{Record, ShownPost, View};
 pub use self::report::{Property, Report, Violation};
 pub use self::texts::TextCensus;
-pub(crate) use self::texts::{Holdings, Owner, Text};
+pub(crate) use self::texts::{GroupTexts, Holdings, Owner, Text};
 pub use self::trail::Trail;
 
 /// The groups' final logs. It is called from several threads at once, none of them async.

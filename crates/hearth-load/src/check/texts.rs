@@ -7,7 +7,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hearth_core::{Cid, Did, EditId, Effect, Entry, GroupId, Seq};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ const LABEL_BYTES: usize = 24;
 const EVICTIONS_METRIC: &str = "hearth_texts_evicted_total";
 
 /// The current version of a post that is not retracted.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Text {
     /// Stands for the post and the hash of the text together.
     print: Print,
@@ -34,8 +34,11 @@ pub(crate) struct Text {
     pub(crate) sent_us: i64,
 }
 
+/// A group, the places of its replicas among the nodes, and its texts.
+pub(crate) type GroupTexts = (GroupId, Vec<usize>, Vec<Text>);
+
 /// Stands for the member who wrote a text.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Owner(Print);
 
 impl From<&Did> for Owner {
@@ -71,8 +74,7 @@ impl LiveTexts {
 /// The texts on one node's disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Holdings {
-    /// In order.
-    prints: Vec<u64>,
+    prints: HashSet<u64>,
     /// How many texts the node says that it has evicted.
     evictions: u64,
 }
@@ -82,11 +84,10 @@ impl Holdings {
     pub(crate) fn read(data: &Path, metrics: &str) -> io::Result<Self> {
         let evictions = |line: &str| line.strip_prefix(EVICTIONS_METRIC)?.trim().parse().ok();
         let mut holdings = Self {
-            prints: Vec::new(),
+            prints: HashSet::default(),
             evictions: metrics.lines().find_map(evictions).unwrap_or(0),
         };
         holdings.take_in(&data.join("bodies"))?;
-        holdings.prints.sort_unstable();
         Ok(holdings)
     }
 
@@ -107,7 +108,7 @@ impl Holdings {
     }
 
     fn has(&self, text: &Text) -> bool {
-        self.prints.binary_search(&text.print.0).is_ok()
+        self.prints.contains(&text.print.0)
     }
 }
 
@@ -129,7 +130,7 @@ fn prints_in(mut file: &[u8]) -> impl Iterator<Item = u64> {
 }
 
 /// Where the saved, live, cacheable texts were at the end of a run.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TextCensus {
     /// On a majority of their replicas.
     pub kept: u64,
@@ -147,25 +148,23 @@ pub struct TextCensus {
 }
 
 impl TextCensus {
-    /// Counts the texts of each group, whose replicas are at the given places in `nodes`.
-    pub(crate) fn take<'a>(
-        nodes: &[Holdings],
-        groups: impl IntoIterator<Item = &'a (GroupId, Vec<usize>, Vec<Text>)>,
-    ) -> Self {
+    /// Counts these texts. Each of the nodes' evictions that excuses one is used up.
+    pub(crate) fn take(nodes: &mut [Holdings], groups: &[GroupTexts]) -> Self {
         let mut census = Self::default();
-        let mut evictions = Vec::from_iter(nodes.iter().map(|node| node.evictions));
         for (group, replicas, texts) in groups {
             let majority = replicas.len() / 2 + 1;
             for text in texts {
                 let lacking = replicas.iter().filter(|&&node| !nodes[node].has(text));
                 let mut lacking = Vec::from_iter(lacking.copied());
                 let copies = replicas.len() - lacking.len();
-                lacking.retain(|&node| evictions[node] > 0);
+                lacking.retain(|&node| nodes[node].evictions > 0);
                 if copies >= majority {
                     census.kept += 1;
                     census.not_on_all += u64::from(copies < replicas.len());
                 } else if copies + lacking.len() >= majority {
-                    lacking.into_iter().for_each(|node| evictions[node] -= 1);
+                    lacking
+                        .into_iter()
+                        .for_each(|node| nodes[node].evictions -= 1);
                     census.evicted += 1;
                 } else {
                     census.lost += u64::from(copies == 0);
@@ -229,11 +228,10 @@ mod tests {
             // The last node is no replica, so what it holds does not count.
             let held: [&[u8]; 4] = [&[1, 2, 3], &[1, 2], &[1], &[3, 4, 5]];
             let nodes = held.into_iter().zip(evictions).map(|(held, evictions)| {
-                let mut prints = Vec::from_iter(held.iter().map(|&it| text(it).print.0));
-                prints.sort_unstable();
+                let prints = held.iter().map(|&it| text(it).print.0).collect();
                 Holdings { prints, evictions }
             });
-            let census = TextCensus::take(&Vec::from_iter(nodes), &groups);
+            let census = TextCensus::take(&mut Vec::from_iter(nodes), &groups);
             assert_eq!((census.kept, census.not_on_all), (2, 1));
             Vec::from_iter(census.unexcused.iter().map(|&(_, seq, _)| seq))
         };

@@ -277,7 +277,7 @@ impl Injector {
 }
 
 /// Removes the note that the node with these credentials has left in memory, as a reboot of its machine would.
-fn empty_memory(credentials: &std::path::Path) -> Result<()> {
+pub(crate) fn empty_memory(credentials: &Path) -> Result<()> {
     let credentials = credentials.canonicalize()?;
     let folder = format!("/dev/shm/hearth-{}", rustix::process::geteuid().as_raw());
     for link in fs::read_dir(folder).into_iter().flatten().flatten() {

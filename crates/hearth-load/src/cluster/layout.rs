@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Spec;
 use super::ports::claim_port;
 use super::process::run_to_end;
+use crate::workload::zone_of;
 
 const FILE: &str = "layout.json";
 pub(crate) const CERTIFICATE: &str = "certificate.pem";
@@ -130,11 +131,6 @@ pub(crate) fn init_command(
         command.arg(format!("--node={addresses}{}", zone.unwrap_or_default()));
     }
     command
-}
-
-/// The zone of the node at `place`, from 1.
-pub(crate) fn zone_of(place: usize, zones: u32) -> usize {
-    place % zones as usize + 1
 }
 
 /// Writes one certificate for all these addresses into `folder`, with its key.

@@ -46,7 +46,7 @@ impl Usage {
         })
     }
 
-    fn then(self, next: Self) -> Self {
+    pub(crate) fn then(self, next: Self) -> Self {
         Self {
             cpu_s: self.cpu_s + next.cpu_s,
             peak_kib: self.peak_kib.max(next.peak_kib),
@@ -60,6 +60,8 @@ pub struct Process {
     pub name: String,
     command: Command,
     log: PathBuf,
+    /// Where its standard output goes, if not to the log.
+    pub(crate) output: Option<PathBuf>,
     child: Option<Child>,
     past_lives: Usage,
     this_life: Usage,
@@ -90,6 +92,7 @@ impl Process {
             name,
             command,
             log,
+            output: None,
             child: None,
             past_lives,
             this_life,
@@ -122,8 +125,9 @@ impl Process {
     /// Starts a new life. The kernel ends it when the calling thread ends.
     pub fn start(&mut self) -> Result<()> {
         self.kill();
-        let log = File::options().create(true).append(true).open(&self.log)?;
-        let child = self.command.stdout(log.try_clone()?).stderr(log).spawn();
+        let open = |path| File::options().create(true).append(true).open(path);
+        let output = open(self.output.as_ref().unwrap_or(&self.log))?;
+        let child = self.command.stdout(output).stderr(open(&self.log)?).spawn();
         self.child = Some(child.with_context(|| format!("cannot start {}", self.name))?);
         Ok(())
     }

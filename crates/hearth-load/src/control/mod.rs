@@ -23,6 +23,9 @@ use crate::workload::{BlockId, Mode, Population};
 /// The environment variable that holds the word by which a worker proves that it belongs to a run.
 pub(crate) const TOKEN_VARIABLE: &str = "HEARTH_LOAD_TOKEN";
 
+/// The environment variable that holds the name of a worker's machine, if that is not to be its address.
+pub(crate) const MACHINE_VARIABLE: &str = "HEARTH_LOAD_MACHINE";
+
 /// How many round trips a worker times to find the coordinator's clock.
 pub(crate) const CLOCK_PROBES: usize = 50;
 
@@ -263,14 +266,14 @@ pub(crate) struct Cycle {
 /// From a worker to the coordinator.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Notice {
-    /// The first message: the run's token.
-    Hello(String),
+    /// The first message: the run's token, and the name of the worker's machine.
+    Hello(String, Option<String>),
     /// Asks for the coordinator's clock.
     AskTime,
     /// Answers [`Command::GetReady`].
     Ready,
-    /// Names a client for which that answer still waits, about once a second.
-    Unready(String),
+    /// Names a client for which that answer still waits, and counts them, about once a second.
+    Unready(String, usize),
     /// A submission has its answer.
     Settled(Settled),
     /// An order, a timer or a round of the crowd was seen to.
@@ -311,7 +314,7 @@ pub(crate) enum Notice {
     Done(Usage),
 }
 
-/// The kinds of client that have workers of their own.
+/// The kinds of client whose delays in the tool are measured apart.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Clients {
     /// Personal servers.
@@ -319,6 +322,8 @@ pub(crate) enum Clients {
     /// The readers that are not in the crowd.
     Readers,
     Crowd,
+    /// Personal servers with no live edit, which wait for turns on their worker's thread.
+    Waiting,
 }
 
 /// The final answer to one submission.

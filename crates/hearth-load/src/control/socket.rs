@@ -14,8 +14,15 @@ use super::TOKEN_VARIABLE;
 const MESSAGE_BYTES: usize = 1 << 30;
 
 /// How long a caller waits for a coordinator to start, and between its tries.
-const CALL_LIMIT: Duration = Duration::from_secs(120);
+const CALL_LIMIT: Duration = Duration::from_secs(300);
 const CALL_PAUSE: Duration = Duration::from_millis(100);
+
+/// A call that meets these may succeed later: the network of a new machine can be slow to come up.
+const PASSING: [ErrorKind; 3] = [
+    ErrorKind::TimedOut,
+    ErrorKind::HostUnreachable,
+    ErrorKind::NetworkUnreachable,
+];
 
 /// How often a silent machine is probed. It is given up after about a minute.
 const PROBE_PERIOD: Duration = Duration::from_secs(5);
@@ -28,12 +35,21 @@ pub(crate) fn token() -> Result<String> {
 
 /// Connects to a coordinator, which may not have started yet.
 pub(crate) fn call(address: &str) -> Result<TcpStream> {
+    call_despite(address, |it| {
+        it == ErrorKind::ConnectionRefused || PASSING.contains(&it)
+    })
+}
+
+/// Connects to a coordinator again, unless it has ended.
+pub(crate) fn call_again(address: &str) -> Result<TcpStream> {
+    call_despite(address, |it| PASSING.contains(&it))
+}
+
+fn call_despite(address: &str, may_pass: impl Fn(ErrorKind) -> bool) -> Result<TcpStream> {
     let began = Instant::now();
     let socket = loop {
         match TcpStream::connect(address) {
-            Err(error)
-                if error.kind() == ErrorKind::ConnectionRefused && began.elapsed() < CALL_LIMIT =>
-            {
+            Err(error) if may_pass(error.kind()) && began.elapsed() < CALL_LIMIT => {
                 std::thread::sleep(CALL_PAUSE)
             }
             connected => break connected,

@@ -62,7 +62,11 @@ impl Fleet {
     pub fn run(&self, abandoned: &AtomicBool) -> Result<bool> {
         match self {
             Self::Run { recipe, out } => run(&Plan::make(recipe)?, out, abandoned),
-            Self::Plan { recipe, out } => Plan::make(recipe)?.write(out).map(|()| true),
+            Self::Plan { recipe, out } => {
+                let plan = Plan::make(recipe)?;
+                plan.write(out)?;
+                plan.announce().map(|()| true)
+            }
             Self::Play { plan, machine } => {
                 let part = play::play(&Plan::read(plan.as_deref())?, *machine, abandoned)?;
                 println!("{}", serde_json::to_string(&part)?);
@@ -74,6 +78,10 @@ impl Fleet {
 }
 
 fn run(plan: &Plan, out: &Path, abandoned: &AtomicBool) -> Result<bool> {
+    anyhow::ensure!(
+        plan.outside.is_empty(),
+        "with --outside, take the steps yourself: `plan`, `play` and `gather`"
+    );
     fs::create_dir_all(out)?;
     let file = out.join("plan.json");
     plan.write(&file)?;

@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::layout::{self, CERTIFICATE};
 use crate::cluster::process::run_to_end;
 use crate::run::folder;
-use crate::workload::{FaultKind, Workload};
+use crate::workload::{Fault, FaultKind, Part, Who, Workload};
 
 /// The relays' credentials, among a plan's files.
 pub(super) const RELAY_CREDENTIALS: &str = "relay-credentials";
@@ -36,12 +37,35 @@ pub struct Recipe {
     /// Keeps the loaded history in this folder of every machine, for later runs with the same seed and machines.
     #[arg(long, value_name = "DIR", conflicts_with = "scale")]
     keep: Option<PathBuf>,
+    /// Has each copy's clients begin on a share of the relays, as if the host had steered them there.
+    #[arg(long, requires = "scale")]
+    share_relays: bool,
+    /// Leaves the workload's faults of these kinds to you. Time 0 then waits for your signal.
+    #[arg(
+        long,
+        value_name = "KIND",
+        value_delimiter = ',',
+        conflicts_with = "keep"
+    )]
+    outside: Vec<OutsideKind>,
+}
+
+/// The faults that an operator can make by other means.
+#[derive(Debug, Clone, Copy, clap::ValueEnum)]
+enum OutsideKind {
+    /// You cut the machines off from all others, and join them again.
+    Vanish,
+    /// You cut the machines' power, and run `play` there again.
+    Power,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Machines {
     port: Option<u16>,
+    late_s: Option<u16>,
+    #[serde(default)]
+    trusted: Vec<String>,
     machine: Vec<Machine>,
 }
 
@@ -50,7 +74,7 @@ struct Machines {
 pub(crate) struct Machine {
     pub(super) role: Role,
     #[serde(deserialize_with = "resolve")]
-    pub(super) address: Ipv4Addr,
+    pub(crate) address: Ipv4Addr,
     /// The words that run a command there.
     #[serde(default)]
     pub(super) prefix: Vec<String>,
@@ -103,8 +127,17 @@ pub(crate) struct Plan {
     pub(super) text: String,
     pub(super) seed: Option<u64>,
     pub(super) scale: bool,
+    shares_relays: bool,
     /// The folder in which every machine keeps its part of this history.
-    pub(super) kept: Option<PathBuf>,
+    pub(crate) kept: Option<PathBuf>,
+    /// The kinds of fault that the operator makes.
+    pub(crate) outside: Vec<FaultKind>,
+    /// How long a copy waits for its last workers.
+    pub(crate) lateness: Duration,
+    /// More networks from which the load may come.
+    pub(super) trusted: Vec<String>,
+    /// Names this run's folders.
+    pub(super) id: u64,
     /// The word by which the run's processes know each other.
     pub(crate) token: String,
     first_port: u16,
@@ -127,7 +160,15 @@ impl Plan {
             text: read(&recipe.file)?,
             seed: recipe.seed,
             scale: recipe.scale,
+            shares_relays: recipe.share_relays,
             kept: None,
+            outside: Vec::from_iter(recipe.outside.iter().map(|kind| match kind {
+                OutsideKind::Vanish => FaultKind::Vanish,
+                OutsideKind::Power => FaultKind::Power,
+            })),
+            lateness: Duration::from_secs(given.late_s.unwrap_or(30).into()),
+            trusted: given.trusted,
+            id: rand::random(),
             token: format!("{:032x}", rand::random::<u128>()),
             first_port: given.port.unwrap_or(7700),
             machines: given.machine,
@@ -175,10 +216,19 @@ impl Plan {
             loads > 0 && loads % copies == 0,
             "the load machines must be a multiple of the {copies} copies"
         );
+        let is_staffed = |team: &Vec<&Machine>| {
+            let has_workers = |machine: &&Machine| machine.workers > 0;
+            team.iter().any(has_workers) && team[1..].iter().all(has_workers)
+        };
         ensure!(
-            self.all(Role::Load).all(|machine| machine.workers > 0),
-            "each load machine needs `workers`"
+            self.teams()?.iter().all(is_staffed),
+            "each load machine needs `workers`, but for a copy's first if it has more"
         );
+        ensure!(
+            !self.shares_relays || self.all(Role::Relay).count() >= copies,
+            "--share-relays needs a relay for each copy"
+        );
+        self.outside_faults()?;
         let addresses: BTreeSet<_> = self.machines.iter().map(|it| it.address).collect();
         ensure!(
             addresses.len() == self.machines.len(),
@@ -272,6 +322,68 @@ impl Plan {
         Ok(if self.scale { copies } else { 1 })
     }
 
+    /// The load machines of each copy. The first of them has its coordinator.
+    pub(super) fn teams(&self) -> Result<Vec<Vec<&Machine>>> {
+        let loads = Vec::from_iter(self.all(Role::Load));
+        let teams = loads.chunks(loads.len() / self.copies()?);
+        Ok(teams.map(<[_]>::to_vec).collect())
+    }
+
+    /// A machine's place in the machines file, from 1.
+    pub(super) fn number_of(&self, machine: &Machine) -> usize {
+        let before = self.machines.iter();
+        1 + before
+            .take_while(|it| it.address != machine.address)
+            .count()
+    }
+
+    fn fixed_places(&self, who: Who, zones: u32) -> Option<Vec<usize>> {
+        let [nodes, relays] = [Role::Node, Role::Relay].map(|it| self.all(it).count());
+        who.fixed_places(nodes, relays, zones)
+    }
+
+    /// The faults that the operator makes, and the places of their servers.
+    pub(crate) fn outside_faults(&self) -> Result<Vec<(Fault, Vec<usize>)>> {
+        let workload = self.workload()?;
+        let faults = workload.fault.into_iter();
+        let faults = faults.filter(|it| self.outside.contains(&it.kind));
+        let with_places = |fault: Fault| {
+            let places = self.fixed_places(fault.who, workload.population.zones);
+            let places = places.filter(|all| all.iter().all(|&it| it < self.servers().count()));
+            let (kind, at_s) = (fault.kind, fault.at_s);
+            let why = || {
+                format!(
+                    "you can make the {kind} at {at_s} s only if its `who` has the number of a node, relay or zone that is there"
+                )
+            };
+            Ok((fault, places.with_context(why)?))
+        };
+        faults.map(with_places).collect()
+    }
+
+    /// The kinds of fault that the steward at `place` may have to make.
+    pub(super) fn own_faults(&self, place: usize) -> Result<Vec<FaultKind>> {
+        let (workload, is_relay) = (self.workload()?, place >= self.all(Role::Node).count());
+        let may_strike = |who| match self.fixed_places(who, workload.population.zones) {
+            Some(places) => places.contains(&place),
+            None => (who == Who::Part(Part::Relay)) == is_relay,
+        };
+        let faults = workload.fault.iter().filter(|it| may_strike(it.who));
+        let kinds = faults.map(|it| it.kind);
+        Ok(kinds.filter(|it| !self.outside.contains(it)).collect())
+    }
+
+    /// Tells the operator which faults are theirs to make.
+    pub(super) fn announce(&self) -> Result<()> {
+        let servers = Vec::from_iter(self.servers());
+        for (fault, places) in self.outside_faults()? {
+            let machines = Vec::from_iter(places.iter().map(|&it| self.number_of(servers[it])));
+            let (kind, at_s, for_s) = (fault.kind, fault.at_s, fault.for_s);
+            println!("yours to make: {kind} at {at_s} s for {for_s} s, on machines {machines:?}");
+        }
+        Ok(())
+    }
+
     pub(crate) fn all(&self, role: Role) -> impl Iterator<Item = &Machine> {
         self.machines.iter().filter(move |it| it.role == role)
     }
@@ -309,6 +421,16 @@ impl Plan {
     pub(super) fn urls(&self, role: Role) -> Vec<String> {
         let url = |machine| format!("wss://{}", self.socket(machine, Port::Client));
         self.all(role).map(url).collect()
+    }
+
+    /// The relays that the clients of a copy, from 1, know of at first.
+    pub(super) fn relays_of(&self, copy: usize) -> Result<Vec<String>> {
+        let (urls, copies) = (self.urls(Role::Relay), self.copies()?);
+        let [from, to] = [copy - 1, copy].map(|it| it * urls.len() / copies);
+        Ok(match self.shares_relays {
+            true => urls[from..to].to_vec(),
+            false => urls,
+        })
     }
 
     /// Each node's admin port, which is plain on loopback.

@@ -1,8 +1,9 @@
 //! Keeps the node or relay of one machine, and strikes it with the plan's faults.
 //!
 //! A steward listens for nothing. It calls the first coordinator, which knows who leads a group
-//! and so says which of the workload's faults fall to this machine. It ends when that call does.
+//! and so says which of the workload's faults fall to this machine. It ends when that coordinator does.
 
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,14 +19,14 @@ use super::gather::Part;
 use super::plan::{Machine, Plan, Port, RELAY_CREDENTIALS, Role};
 use crate::check::Holdings;
 use crate::clock::{Clock, Micros};
-use crate::cluster::injector::{Blow, Disk, Injector, STOP_LIMIT};
+use crate::cluster::injector::{Blow, Disk, Injector, STOP_LIMIT, empty_memory};
 use crate::cluster::layout::{self, CERTIFICATE};
 use crate::cluster::wire::{Device, Wire};
 use crate::cluster::{self, Process, Usage, preload};
 use crate::control::socket;
 use crate::gauge::{self, ServerGauge, Spent};
 use crate::run::outside::Locator;
-use crate::workload::{Fault, FaultKind, Part as Struck, Who};
+use crate::workload::{Fault, FaultKind};
 
 /// Is in a server's kept folder only while that agrees with the coordinator's.
 pub(super) const KEPT_MARK: &str = "kept";
@@ -41,17 +42,23 @@ pub(crate) enum Cue {
     CountSockets,
     WeighDisk,
     ListTexts,
-    /// Time 0 is this long after the cue was sent.
+    /// Time 0 is this long after the cue was sent. It has no answer.
     StartGauge(Micros),
     StopGauge,
     /// The run has ended cleanly, and the next is to go on from it.
     Keep,
+    /// The run is over.
+    Leave,
 }
 
 /// How a machine's process is.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Bulletin {
     pub(crate) name: String,
+    /// Tells this steward from one that had the machine before it lost its power.
+    pub(crate) steward: u64,
+    /// Why it cannot make some of the faults that may fall to it.
+    pub(crate) lacks: Vec<String>,
     pub(crate) is_reachable: bool,
     pub(crate) is_out: bool,
     pub(crate) usage: Usage,
@@ -68,6 +75,8 @@ pub(crate) struct Bulletin {
 
 /// Fields are dropped in order, so the process ends before its volume is unmounted.
 struct Steward<'a> {
+    id: u64,
+    lacks: Vec<String>,
     process: Process,
     injector: Injector,
     faults: &'a [Fault],
@@ -88,14 +97,15 @@ pub(super) fn serve(
     plan: &Plan,
     machine: &Machine,
     folder: &Path,
+    has_lost_power: bool,
     part: &mut Part,
     abandoned: &AtomicBool,
 ) -> Result<()> {
     let place = plan.servers().position(|it| it.address == machine.address);
     let place = place.context("the machine is no server")?;
     let (faults, is_relay) = (plan.workload()?.fault, machine.role == Role::Relay);
-    let may_strike = |fault: &&Fault| (fault.who == Who::Part(Struck::Relay)) == is_relay;
-    let needs = |kind| faults.iter().filter(may_strike).any(|it| it.kind == kind);
+    let own_faults = plan.own_faults(place)?;
+    let needs = |kind| own_faults.contains(&kind);
     let mut process = process(plan, machine, place, folder)?;
     let home = &folder.join(&process.name);
     let mut disk = None;
@@ -113,10 +123,12 @@ pub(super) fn serve(
         )?);
     }
     let cuts = [FaultKind::Isolate, FaultKind::Vanish, FaultKind::Throttle];
-    let device = machine
-        .device
-        .as_deref()
-        .filter(|_| cuts.into_iter().any(needs));
+    let used = gauge::device_towards(plan.first_load()?.address);
+    let allowed = match machine.device.as_deref() {
+        Some("auto") => used.clone(),
+        _ => machine.device.clone(),
+    };
+    let device = allowed.as_deref().filter(|_| cuts.into_iter().any(needs));
     let wire = (device.context("the machine has no `device`"))
         .and_then(|device| wire(plan, device, is_relay, needs(FaultKind::Throttle)));
     let injector = Injector::new(disk, wire);
@@ -125,21 +137,30 @@ pub(super) fn serve(
         true => ServerGauge::page(&format!("http://{}", plan.relay_metrics(machine)), "", ""),
         false => ServerGauge::page(&plan.admin_urls()[place], &token, &roots),
     };
-    let coordinator = plan.first_load()?.address;
+    let lack = |&kind| {
+        let why = injector.ensure_open_to(kind).err()?;
+        Some(format!("a machine cannot make a {kind}: {why:#}"))
+    };
     let mut steward = Steward {
+        id: rand::random(),
+        lacks: own_faults.iter().filter_map(lack).collect(),
         process,
         injector,
         faults: &faults,
         home,
         mark: folder.join(KEPT_MARK),
         page,
-        device: (machine.device.clone()).or_else(|| gauge::device_towards(coordinator)),
+        device: allowed.or(used),
         gauge: None,
         readings: Arc::default(),
         timed_cpu_s: None,
         holdings: None,
     };
+    if has_lost_power && !is_relay {
+        empty_memory(&home.join("credentials"))?;
+    }
     steward.process.start()?;
+    eprintln!("{} has started", steward.process.name);
     let served = steward.attend(plan, place, abandoned);
     part.log = steward.process.last_words();
     served.with_context(|| format!("{} last said {:?}", steward.process.name, part.log))
@@ -147,10 +168,26 @@ pub(super) fn serve(
 
 impl Steward<'_> {
     fn attend(&mut self, plan: &Plan, place: usize, abandoned: &AtomicBool) -> Result<()> {
-        let mut chair = socket::call(&plan.chair(Port::Stewards)?.to_string())?;
+        let address = plan.chair(Port::Stewards)?.to_string();
+        let mut chair = socket::call(&address)?;
         // The coordinator has taken its own mark away too.
         std::fs::remove_file(&self.mark).ok();
-        socket::send(&mut chair, &(&plan.token, place + 1))?;
+        loop {
+            socket::send(&mut chair, &(&plan.token, place + 1))?;
+            if self.take_cues(chair, abandoned)? {
+                return Ok(());
+            }
+            eprintln!("the call to the coordinator has broken");
+            std::thread::sleep(WATCH);
+            match socket::call_again(&address) {
+                Ok(again) => chair = again,
+                Err(_) => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns when the call ends, and says whether that was with the run.
+    fn take_cues(&mut self, mut chair: TcpStream, abandoned: &AtomicBool) -> Result<bool> {
         let (mut incoming, (sender, cues)) = (chair.try_clone()?, mpsc::channel());
         std::thread::spawn(move || {
             while socket::receive(&mut incoming).is_ok_and(|cue: Cue| sender.send(cue).is_ok()) {}
@@ -158,14 +195,18 @@ impl Steward<'_> {
         while !abandoned.load(Ordering::Relaxed) {
             let wait = self.injector.pace(&mut self.process)?;
             let answer = match cues.recv_timeout(wait.unwrap_or(WATCH).min(WATCH)) {
+                Ok(Cue::Leave) => return Ok(true),
+                Ok(cue @ Cue::StartGauge(_)) => self.follow(cue).map(|_| None)?,
                 Ok(cue) => Some(self.follow(cue).map_err(|error| format!("{error:#}"))),
                 Err(RecvTimeoutError::Timeout) => None,
-                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+                Err(RecvTimeoutError::Disconnected) => return Ok(false),
             };
             if let Some((gauge, _)) = &self.gauge {
                 gauge.follow(&self.process);
             }
             let bulletin = Bulletin {
+                steward: self.id,
+                lacks: self.lacks.clone(),
                 timed_cpu_s: self.timed_cpu_s,
                 readings: std::mem::take(&mut self.readings.lock()),
                 death: self.injector.death(&mut self.process),
@@ -192,6 +233,7 @@ impl Steward<'_> {
         match cue {
             Cue::Begin(number) => {
                 let blow = blow(number)?;
+                eprintln!("a {} begins", blow.kind);
                 self.injector.ensure_open_to(blow.kind)?;
                 Injector::brace(&mut self.process, blow.kind)?;
                 self.injector.inject(&mut self.process, blow).map(|()| 0)
@@ -208,6 +250,8 @@ impl Steward<'_> {
                 Ok(0)
             }
             Cue::StartGauge(wait) => {
+                let clock = Clock::default();
+                eprintln!("time 0 is {:.3}", clock.unix_s(clock.now() + wait));
                 self.gauge = Some((self.start_gauge(wait), self.process.usage().cpu_s));
                 Ok(0)
             }
@@ -216,7 +260,9 @@ impl Steward<'_> {
                 self.process.wait(STOP_LIMIT);
                 Ok(std::fs::write(&self.mark, "").map(|()| 0)?)
             }
+            Cue::Leave => Ok(0),
             Cue::StopGauge => {
+                eprintln!("the timed part is over");
                 let cpu_s = self.process.usage().cpu_s;
                 self.timed_cpu_s = self.gauge.take().map(|(_, before)| cpu_s - before);
                 Ok(0)
@@ -249,6 +295,7 @@ fn process(plan: &Plan, machine: &Machine, place: usize, folder: &Path) -> Resul
     let loads: Vec<_> = plan
         .all(Role::Load)
         .map(|it| format!("{}/32", it.address))
+        .chain(plan.trusted.iter().cloned())
         .collect();
     command.env(
         "HEARTH_TRUSTED_NETWORKS",

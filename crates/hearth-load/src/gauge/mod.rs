@@ -109,12 +109,16 @@ impl Threads {
                 false => name.trim_end_matches(|it: char| !it.is_alphabetic()),
             };
             let [ran_before_ns, waited_before_ns] = before.get(&id).copied().unwrap_or_default();
-            let time: &mut ThreadTime = times.entry(name.to_owned()).or_default();
-            time.ran_s += ran_ns.saturating_sub(ran_before_ns) as f64 / 1e9;
-            time.waited_s += waited_ns.saturating_sub(waited_before_ns) as f64 / 1e9;
+            let time: &mut [u64; 2] = times.entry(name.to_owned()).or_default();
+            time[0] += (ran_ns / 1000).saturating_sub(ran_before_ns / 1000);
+            time[1] += (waited_ns / 1000).saturating_sub(waited_before_ns / 1000);
             self.0.insert(id, [ran_ns, waited_ns]);
         }
-        times
+        let in_seconds = |(name, time_us): (_, [u64; 2])| {
+            let [ran_s, waited_s] = time_us.map(|it| it as f64 / 1e6);
+            (name, ThreadTime { ran_s, waited_s })
+        };
+        times.into_iter().map(in_seconds).collect()
     }
 }
 

@@ -15,7 +15,7 @@ pub(crate) struct Lag {
 }
 
 impl Clients {
-    pub(crate) const ALL: [Self; 3] = [Self::Writers, Self::Readers, Self::Crowd];
+    pub(crate) const ALL: [Self; 4] = [Self::Writers, Self::Readers, Self::Crowd, Self::Waiting];
 
     /// The delay from which the tool, and not the servers, may be what a run shows. Nothing is
     /// timed by the crowd, but servers slow a backlog down for readers that are behind.
@@ -23,6 +23,7 @@ impl Clients {
         match self {
             Self::Writers | Self::Readers => 10 * MILLISECOND,
             Self::Crowd => 50 * MILLISECOND,
+            Self::Waiting => 500 * MILLISECOND,
         }
     }
 }
@@ -51,6 +52,7 @@ impl Lag {
             Clients::Writers => "personal servers",
             Clients::Readers => "timed readers",
             Clients::Crowd => "unsampled readers",
+            Clients::Waiting => "personal servers with no live edit",
         };
         (!late.is_empty())
             .then(|| format!("its {who} were over {limit_ms} ms behind in seconds {spans}"))

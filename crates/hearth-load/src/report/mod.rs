@@ -1,5 +1,6 @@
 //! What a run found: for people as text, and for programs as JSON.
 
+mod machines;
 mod phases;
 mod pooled;
 mod text;
@@ -11,6 +12,8 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::machines::Effort;
+pub use self::machines::LoadMachine;
 pub use self::phases::{Cores, Phase};
 pub use self::pooled::Pooled;
 pub use self::work::{Work, Yield};
@@ -92,8 +95,14 @@ pub struct Report {
     pub reader_lag_ms: Option<Summary>,
     /// How long after its time each round of the unsampled readers ended, in milliseconds.
     pub crowd_lag_ms: Option<Summary>,
+    /// The longest that a personal server with no live edit waited for a turn, in each tenth of a second on each worker.
+    pub turn_lag_ms: Option<Summary>,
     /// When the tool itself was too far behind for the figures to be the servers' alone.
     pub lagged: Vec<String>,
+    /// How each machine with workers kept up.
+    pub load_machines: Vec<LoadMachine>,
+    /// How many workers were too late to take part. The others made their share of the load.
+    pub absent_workers: usize,
     /// How long loading took.
     pub loading_s: f64,
     /// How many edits a second were answered, in each whole million of the first copy's histories.

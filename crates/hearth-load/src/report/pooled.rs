@@ -16,14 +16,10 @@ pub struct Pooled {
 }
 
 impl Pooled {
-    /// Adds the other copies' samples and saved edits to the first's.
-    pub(crate) fn of(
-        mut board: Scoreboard,
-        mut saved_by_second: Vec<u64>,
-        others: Vec<(Samples, Vec<u64>)>,
-    ) -> Self {
-        let copies = 1 + others.len();
-        for (samples, saved) in others {
+    /// Puts the samples and saved edits of these copies on an empty board.
+    pub(crate) fn of(mut board: Scoreboard, all: Vec<(Samples, Vec<u64>)>) -> Self {
+        let (copies, mut saved_by_second) = (all.len(), Vec::new());
+        for (samples, saved) in all {
             board.pool(samples);
             saved_by_second.resize(saved_by_second.len().max(saved.len()), 0);
             (saved_by_second.iter_mut().zip(saved)).for_each(|(sum, saved)| *sum += saved);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{EXAMPLES, Injected, ProcessReport, Report, work};
+use super::{EXAMPLES, Injected, ProcessReport, Report, machines, work};
 use crate::measure::{CheckResult, MetricResult, Summary};
 
 fn write_row(f: &mut fmt::Formatter, name: &str, summary: &Summary) -> fmt::Result {
@@ -39,10 +39,19 @@ impl Report {
             ("tool behind schedule, ms", &self.schedule_lag_ms),
             ("timed readers behind, ms", &self.reader_lag_ms),
             ("unsampled readers behind, ms", &self.crowd_lag_ms),
+            ("longest waits for a turn, ms", &self.turn_lag_ms),
         ];
         (lags.into_iter())
             .filter_map(|(name, lag)| Some((name, lag.as_ref()?)))
-            .try_for_each(|(name, lag)| write_row(f, name, lag))
+            .try_for_each(|(name, lag)| write_row(f, name, lag))?;
+        machines::write_slowest(f, &self.load_machines)?;
+        match self.absent_workers {
+            0 => Ok(()),
+            count => writeln!(
+                f,
+                "{count} workers came too late, and the others took their share"
+            ),
+        }
     }
 
     fn write_load(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -103,9 +112,10 @@ impl Report {
         {
             let ready =
                 ready_after_s.map_or(String::new(), |it| format!("; ready {it:.2} s later"));
-            let who = match relays.is_empty() {
-                true => format!("nodes {nodes:?}"),
-                false => format!("relays {relays:?}"),
+            let who = match (nodes.is_empty(), relays.is_empty()) {
+                (_, true) => format!("nodes {nodes:?}"),
+                (true, false) => format!("relays {relays:?}"),
+                (false, false) => format!("nodes {nodes:?} and relays {relays:?}"),
             };
             writeln!(
                 f,

@@ -76,6 +76,18 @@ impl Work {
         Self::of(processes)
     }
 
+    /// Makes one row, `ROLE-all`, of the processes of a role.
+    pub(crate) fn merge_rows(&mut self, role: &str) {
+        let (mut sum, is_of_role) = (None::<Spent>, |name: &String, _: &mut Spent| {
+            name.starts_with(role)
+        });
+        for (_, spent) in self.processes.extract_if(.., is_of_role) {
+            sum.get_or_insert_default().add(&spent);
+        }
+        self.processes
+            .extend(sum.map(|sum| (format!("{role}-all"), sum)));
+    }
+
     /// What all nodes and relays sent, and how long their threads ran and waited.
     fn of_servers(&self) -> [f64; 3] {
         let is_server = |name: &str| name.starts_with("node-") || name.starts_with("relay-");

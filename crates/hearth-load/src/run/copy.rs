@@ -1,5 +1,6 @@
 //! Drives one copy of a workload: its planner on one side, and its workers on the other.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +14,7 @@ use crate::cluster::Usage;
 use crate::control::{Command, Notice, Op, Order, ReaderPlan, Trace};
 use crate::measure::{Lag, Tally};
 use crate::plan::{Chronicler, Schedule, Sent, World, draw_readers};
+use crate::report::Effort;
 use crate::workload::{Homes, Workload};
 
 /// The planner looks at its schedule this often, well within the time by which it runs ahead.
@@ -21,8 +23,11 @@ const TICK: Micros = 3 * MILLISECOND;
 /// Untimed work fails after this long with no progress.
 const STALL_LIMIT: Micros = 120 * SECOND;
 
-/// How long all connected personal servers may take to get their first views.
-const MOVING_IN_LIMIT: Micros = 600 * SECOND;
+/// Stands for the clients that a worker waits for, until it has counted them.
+const UNCOUNTED: usize = 1 << 32;
+
+/// How often a copy says how far it has got.
+const PROGRESS_PERIOD: Micros = 10 * SECOND;
 
 /// How long the workers of a stopped run have to hand in what they saw.
 const LAST_WORDS_LIMIT: Micros = 30 * SECOND;
@@ -48,10 +53,10 @@ pub(super) struct Copy<'a> {
     /// How many edits a second were answered, in each whole million of its histories.
     pub(super) history_per_s: Vec<f64>,
     /// For each of [`Clients::ALL`](crate::control::Clients::ALL).
-    pub(super) lags: [Lag; 3],
+    pub(super) lags: [Lag; 4],
     pub(super) violations: Vec<String>,
     /// What each worker that has finished used.
-    pub(super) usages: Vec<Usage>,
+    pub(super) usages: BTreeMap<usize, Usage>,
     /// When it was stopped, from time 0, if that was before its end.
     pub(super) stopped: Option<Micros>,
     /// What kept it from its end.
@@ -60,7 +65,12 @@ pub(super) struct Copy<'a> {
     pub(super) overdue: usize,
     /// How many texts were then still owed by servers that were online.
     pub(super) texts_owed: usize,
+    /// What the workers of each machine did.
+    pub(super) efforts: BTreeMap<String, Effort>,
     lost_workers: usize,
+    /// What it is loading, and when it last said so.
+    step: &'static str,
+    spoke: Micros,
     logbook: Logbook,
     /// The second that is under way, and how long each block's verdicts in it took.
     latest: (usize, Vec<Tally>),
@@ -69,9 +79,8 @@ pub(super) struct Copy<'a> {
     clock: Clock,
     /// Time 0. While loading it is long ago, so every order is due at once.
     zero: Micros,
-    ready_workers: usize,
-    /// The client that a worker last said it was waiting for.
-    unready: Option<String>,
+    /// For each worker that is not ready: how many clients it waits for, and one of them.
+    unready: BTreeMap<usize, (usize, String)>,
     /// Set when the run is to be given up.
     abandoned: &'a AtomicBool,
 }
@@ -86,7 +95,14 @@ impl<'a> Copy<'a> {
         clock: Clock,
         abandoned: &'a AtomicBool,
     ) -> Self {
+        let mut efforts = BTreeMap::<_, Effort>::new();
+        for machine in &crew.machines {
+            efforts.entry(machine.clone()).or_default().workers += 1;
+        }
         Self {
+            efforts,
+            step: "",
+            spoke: clock.now(),
             stopped: None,
             failures: Vec::new(),
             overdue: 0,
@@ -103,13 +119,12 @@ impl<'a> Copy<'a> {
             history_per_s: Vec::new(),
             lags: Default::default(),
             violations: Vec::new(),
-            usages: Vec::new(),
+            usages: BTreeMap::new(),
             crew,
             staffing,
             clock,
             zero: 0,
-            ready_workers: 0,
-            unready: None,
+            unready: BTreeMap::new(),
             abandoned,
         }
     }
@@ -128,18 +143,25 @@ impl<'a> Copy<'a> {
                 world.furnishings(channels)
             })?;
             self.set_up("appoint moderators", World::appointments)?;
+            self.step = "load the history";
             (0..self.workload.history.len()).try_for_each(|place| self.load_history(place))?;
             self.history_sent = self.world.take_untimed();
         }
         let props;
         (self.schedule, props) = Schedule::new(&self.workload, &mut self.world);
+        self.step = "prepare the storms' conflicts";
         self.feed_all(props)
             .context("cannot prepare the storms' conflicts")?;
         self.get_ready()?;
         Ok(groups)
     }
 
-    fn set_up(&mut self, what: &str, plan: impl FnOnce(&mut World) -> Vec<Op>) -> Result<()> {
+    fn set_up(
+        &mut self,
+        what: &'static str,
+        plan: impl FnOnce(&mut World) -> Vec<Op>,
+    ) -> Result<()> {
+        self.step = what;
         let ops = plan(&mut self.world);
         self.feed_all(ops)
             .with_context(|| format!("cannot {what}"))?;
@@ -210,6 +232,10 @@ impl<'a> Copy<'a> {
                     self.clock.now() < deadline,
                     "{unanswered} edits have had no answer for two minutes"
                 );
+                if self.should_speak() {
+                    let (step, saved) = (self.step, self.world.heads().iter().sum::<u64>());
+                    eprintln!("working to {step}: {saved} entries, {unanswered} edits unanswered");
+                }
                 self.listen()?;
             }
         }
@@ -220,7 +246,7 @@ impl<'a> Copy<'a> {
             // Those that are offline at time 0 need views too, to resume from.
             self.schedule.homes.timed = self.world.move_in(&self.workload);
             self.send_orders();
-            self.await_ready(MOVING_IN_LIMIT)?;
+            self.await_ready()?;
         }
         self.schedule.prepare(&mut self.world);
         self.send_orders();
@@ -230,20 +256,39 @@ impl<'a> Copy<'a> {
             self.crew
                 .send(worker, Command::Readers { plans, heads, all });
         }
-        self.await_ready(STALL_LIMIT)
+        self.await_ready()
     }
 
-    fn await_ready(&mut self, limit: Micros) -> Result<()> {
-        (self.ready_workers, self.unready) = (0, None);
+    fn should_speak(&mut self) -> bool {
+        let is_due = self.clock.now() >= self.spoke + PROGRESS_PERIOD;
+        self.spoke = if is_due { self.clock.now() } else { self.spoke };
+        is_due
+    }
+
+    /// Waits for every client to be connected and current, for as long as more and more are.
+    fn await_ready(&mut self) -> Result<()> {
+        self.unready = (0..self.crew.len())
+            .map(|worker| (worker, (UNCOUNTED, "a silent worker".into())))
+            .collect();
         self.crew.send_all(|| Command::GetReady);
-        let deadline = self.clock.now() + limit;
-        while self.ready_workers < self.crew.len() {
+        let (mut fewest, mut deadline) = (usize::MAX, NEVER);
+        while let Some((&worker, (_, who))) = self.unready.iter().max_by_key(|(_, it)| it.0) {
+            let left: usize = self.unready.values().map(|it| it.0).sum();
+            if left < fewest {
+                (fewest, deadline) = (left, self.clock.now() + STALL_LIMIT);
+            }
+            let who = format!("{who} on {}", self.crew.machines[worker]);
             ensure!(
                 self.clock.now() < deadline,
-                "not all clients were connected and current within {} s; it waited for {}",
-                limit / SECOND,
-                self.unready.as_deref().unwrap_or("a silent worker")
+                "not all clients were connected and current, and no more became so for {} s; it waited for {who}",
+                STALL_LIMIT / SECOND,
             );
+            if self.should_speak() {
+                let (left, silent) = (left % UNCOUNTED, left / UNCOUNTED);
+                eprintln!(
+                    "{left} clients and {silent} silent workers are not ready, such as {who}"
+                );
+            }
             self.listen()?;
         }
         Ok(())
@@ -252,12 +297,13 @@ impl<'a> Copy<'a> {
     /// Offers the load from `zero` on, lets the cluster settle, and collects the readers' traces.
     /// It settles no earlier than `quiet`, when the last fault ends. If the run is given up or a
     /// worker fails, it collects what the other workers have.
-    pub(super) fn play(&mut self, zero: Micros, quiet: Micros) {
+    pub(super) fn play(&mut self, zero: Micros, quiet: Micros, stops_others: bool) {
         self.zero = zero;
         let Err(error) = self.offer(quiet) else {
             return;
         };
-        self.abandoned.store(true, Ordering::Relaxed);
+        self.abandoned.fetch_or(stops_others, Ordering::Relaxed);
+        eprintln!("the run ends early: {error:#}");
         let now = self.clock.now();
         self.stopped = Some(now - zero);
         self.failures
@@ -293,11 +339,17 @@ impl<'a> Copy<'a> {
         }
         self.overdue = self.world.unanswered();
         self.finish(deadline);
-        while self.usages.len() < self.crew.len() {
+        self.spoke = self.clock.now();
+        while let Some(worker) = (0..self.crew.len()).find(|it| !self.usages.contains_key(it)) {
+            let (is_speaking, machine) = (self.should_speak(), &self.crew.machines[worker]);
             ensure!(
                 self.clock.now() < deadline + STALL_LIMIT,
-                "a worker did not finish"
+                "a worker on {machine} did not finish"
             );
+            if is_speaking {
+                let left = self.crew.len() - self.usages.len();
+                eprintln!("waiting for the clients of {left} workers to settle, one on {machine}");
+            }
             self.listen()?;
         }
         Ok(())
@@ -328,7 +380,17 @@ impl<'a> Copy<'a> {
                 .workload
                 .block_names()
                 .zip(waits.iter_mut().map(std::mem::take));
-            (self.logbook).verdicts(ended - 1, waits.collect(), self.world.unanswered());
+            let (waits, unanswered) = (Vec::from_iter(waits), self.world.unanswered());
+            if ended as Micros * SECOND % PROGRESS_PERIOD == 0 {
+                let answered = waits.iter().filter(|(_, waits)| waits.samples() > 0);
+                let figures = answered.map(|(name, waits)| {
+                    let (count, p99) = (waits.samples(), waits.percentile(99.0));
+                    format!("; {count} verdicts of {name} with p99 {p99} ms")
+                });
+                let figures = String::from_iter(figures);
+                eprintln!("second {}: {unanswered} unanswered{figures}", ended - 1);
+            }
+            self.logbook.verdicts(ended - 1, waits, unanswered);
         }
     }
 
@@ -368,16 +430,21 @@ impl<'a> Copy<'a> {
                 .receive()
                 .inspect_err(|_| self.lost_workers += 1)?
             {
-                Some(notices) => notices
+                Some((worker, notices)) => notices
                     .into_iter()
-                    .try_for_each(|notice| self.on_notice(notice))?,
+                    .try_for_each(|notice| self.on_notice(worker, notice))?,
                 None => std::thread::sleep(self.clock.until(until)),
             }
         }
         Ok(())
     }
 
-    fn on_notice(&mut self, notice: Notice) -> Result<()> {
+    fn effort(&mut self, worker: usize) -> &mut Effort {
+        let effort = self.efforts.get_mut(&self.crew.machines[worker]);
+        effort.expect("every machine has one")
+    }
+
+    fn on_notice(&mut self, from: usize, notice: Notice) -> Result<()> {
         match notice {
             Notice::Settled(settled) => {
                 let at = if self.zero == 0 {
@@ -393,9 +460,13 @@ impl<'a> Copy<'a> {
                 worker,
                 second,
                 spent,
-            } => (self.logbook).spent(second, &format!("worker-{}", worker + 1), &spent),
+            } => {
+                self.effort(from).add_second(second, &spent);
+                (self.logbook).spent(second, &format!("worker-{}", worker + 1), &spent);
+            }
             Notice::Lag { of, due, done } if self.zero > 0 && due >= self.zero => {
                 self.lags[of as usize].add(of, due - self.zero, done - due);
+                self.effort(from).add_lag(of, done - due);
             }
             Notice::Lag { .. } => {}
             Notice::Link { home, at, up } => {
@@ -413,16 +484,19 @@ impl<'a> Copy<'a> {
                     .caught_up(&mut self.world, block, home, at - self.zero)
             }
             Notice::TextsOwed(count) => self.texts_owed += count,
-            Notice::Ready => self.ready_workers += 1,
-            Notice::Unready(who) => self.unready = Some(who),
+            Notice::Ready => _ = self.unready.remove(&from),
+            Notice::Unready(who, left) => _ = self.unready.insert(from, (left, who)),
             Notice::Trace(trace) => self.traces.push(from_zero(*trace, self.zero)),
             Notice::Violation(what) => self.violations.push(what),
-            Notice::Done(usage) => self.usages.push(usage),
+            Notice::Done(usage) => _ = self.usages.insert(from, usage),
             Notice::Unable(why) => {
                 self.lost_workers += 1;
-                bail!("a worker cannot go on: {why}")
+                bail!(
+                    "a worker on {} cannot go on: {why}",
+                    self.crew.machines[from]
+                )
             }
-            Notice::Hello(_) | Notice::AskTime | Notice::Record(_) => {
+            Notice::Hello(..) | Notice::AskTime | Notice::Record(_) => {
                 bail!("a worker started again")
             }
         }

@@ -4,20 +4,20 @@
 //! The reading threads spool the checker's records themselves, and pass on the rest.
 
 use std::collections::BTreeMap;
-use std::io::{BufReader, ErrorKind, Write};
-use std::net::{IpAddr, TcpListener, TcpStream};
+use std::io::{BufReader, Write};
+use std::net::TcpStream;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::check::History;
 use crate::clock::{Clock, Micros};
 use crate::control::{CLOCK_PROBES, Command, Notice, socket};
 
-const GREETING_LIMIT: Duration = Duration::from_secs(10);
+const GREETING_LIMIT: Duration = Duration::from_secs(30);
 
 /// A worker that has said hello and set its clock.
 pub(super) struct Recruit {
@@ -25,34 +25,21 @@ pub(super) struct Recruit {
     reader: BufReader<TcpStream>,
     /// The shortest round trip to it, which bounds its clock's error.
     pub(super) round_trip: Micros,
-    pub(super) machine: IpAddr,
+    /// The name of its machine.
+    pub(super) machine: String,
 }
 
 impl Recruit {
-    /// The next worker at a non-blocking listener, if one is there. Other callers are turned away.
-    pub(super) fn accept(
-        listener: &TcpListener,
-        token: &str,
-        clock: Clock,
-    ) -> Result<Option<Self>> {
-        let (socket, caller) = match listener.accept() {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
-            accepted => accepted?,
-        };
-        Ok(Self::greet(socket, token, clock)
-            .inspect_err(|error| eprintln!("turned {caller} away: {error}"))
-            .ok())
-    }
-
-    fn greet(mut writer: TcpStream, token: &str, clock: Clock) -> Result<Self> {
+    /// Fails if the caller is no worker of this run.
+    pub(super) fn greet(mut writer: TcpStream, token: &str, clock: Clock) -> Result<Self> {
         writer.set_nonblocking(false)?;
         socket::prepare(&writer)?;
         writer.set_read_timeout(Some(GREETING_LIMIT))?;
         let mut reader = BufReader::with_capacity(1 << 18, writer.try_clone()?);
-        ensure!(
-            matches!(socket::receive(&mut reader)?, Notice::Hello(theirs) if theirs == token),
-            "its token is not this run's"
-        );
+        let machine = match socket::receive(&mut reader)? {
+            Notice::Hello(theirs, machine) if theirs == token => machine,
+            _ => bail!("its token is not this run's"),
+        };
         let mut asked = Vec::new();
         for _ in 0..CLOCK_PROBES {
             ensure!(
@@ -69,7 +56,7 @@ impl Recruit {
             .min()
             .unwrap_or_default();
         Ok(Self {
-            machine: writer.peer_addr()?.ip(),
+            machine: machine.unwrap_or(writer.peer_addr()?.ip().to_string()),
             writer,
             reader,
             round_trip,
@@ -79,7 +66,7 @@ impl Recruit {
 
 /// Orders workers so that any stretch of them has each machine's fair share. They arrive a machine
 /// at a time, and a machine with nothing but readers falls behind.
-pub(super) fn interleave<T>(workers: Vec<T>, machine: impl Fn(&T) -> IpAddr) -> Vec<T> {
+pub(super) fn interleave<T, M: Ord>(workers: Vec<T>, machine: impl Fn(&T) -> M) -> Vec<T> {
     let mut machines = BTreeMap::<_, Vec<T>>::new();
     for worker in workers {
         machines.entry(machine(&worker)).or_default().push(worker);
@@ -97,7 +84,9 @@ pub(super) fn interleave<T>(workers: Vec<T>, machine: impl Fn(&T) -> IpAddr) -> 
 /// The workers of one copy of a workload. The first host personal servers, and the rest readers.
 pub(super) struct Crew {
     commands: Vec<Sender<Command>>,
-    notices: Receiver<Result<Vec<Notice>>>,
+    notices: Receiver<(usize, Result<Vec<Notice>>)>,
+    /// The name of each one's machine.
+    pub(super) machines: Vec<String>,
     pub(super) home_workers: usize,
 }
 
@@ -109,10 +98,9 @@ impl Crew {
     ) -> Self {
         let (to_planner, notices) = mpsc::channel();
         let mut commands = Vec::new();
-        for Recruit {
-            mut writer, reader, ..
-        } in recruits
-        {
+        let machines = recruits.iter().map(|it| it.machine.clone()).collect();
+        for (worker, recruit) in recruits.into_iter().enumerate() {
+            let (mut writer, reader) = (recruit.writer, recruit.reader);
             let (sender, to_send) = mpsc::channel::<Command>();
             commands.push(sender);
             thread::spawn(move || {
@@ -126,14 +114,14 @@ impl Crew {
             });
             let (to_planner, history) = (to_planner.clone(), Arc::clone(history));
             thread::spawn(move || {
-                listen(reader, &history, &to_planner)
-                    .or_else(|error| to_planner.send(Err(error)))
-                    .ok()
+                let tell = |news| to_planner.send((worker, news)).is_ok();
+                listen(reader, &history, |notices| tell(Ok(notices))).map_err(|it| tell(Err(it)))
             });
         }
         Self {
             commands,
             notices,
+            machines,
             home_workers,
         }
     }
@@ -156,17 +144,21 @@ impl Crew {
         self.commands.clear();
     }
 
-    /// The next notices, if any have come. A worker that goes before it is done is an error.
-    pub(super) fn receive(&self) -> Result<Option<Vec<Notice>>> {
-        self.notices.try_recv().ok().transpose()
+    /// The next notices and their worker, if any have come. A worker that goes before it is done is an error.
+    pub(super) fn receive(&self) -> Result<Option<(usize, Vec<Notice>)>> {
+        let Ok((worker, notices)) = self.notices.try_recv() else {
+            return Ok(None);
+        };
+        let notices = notices.with_context(|| format!("on {}", self.machines[worker]))?;
+        Ok(Some((worker, notices)))
     }
 }
 
-/// Reads until the worker is done.
+/// Reads until the worker is done, or `tell` finds that the planner has gone.
 fn listen(
     mut reader: BufReader<TcpStream>,
     history: &Mutex<History>,
-    to_planner: &Sender<Result<Vec<Notice>>>,
+    tell: impl Fn(Vec<Notice>) -> bool,
 ) -> Result<()> {
     /// Keeps each of the planner's turns short.
     const BATCH: usize = 1000;
@@ -186,7 +178,7 @@ fn listen(
                 .context("cannot spool the checker's records")?;
             drop(history);
             let has_news = !notices.is_empty();
-            if has_news && to_planner.send(Ok(std::mem::take(&mut notices))).is_err() || last {
+            if has_news && !tell(std::mem::take(&mut notices)) || last {
                 return Ok(());
             }
         }
@@ -200,7 +192,7 @@ mod tests {
     #[test]
     fn each_machine_gives_half_of_its_workers_to_readers() {
         let arrivals = [[3; 4].as_slice(), &[1; 8], &[2; 2]].concat();
-        let mut workers = interleave(arrivals, |&host| [10, 0, 0, host].into());
+        let mut workers = interleave(arrivals, |&host| host);
         let readers = &mut workers[7..];
         readers.sort_unstable();
         assert_eq!(readers, [1, 1, 1, 1, 2, 3, 3]);

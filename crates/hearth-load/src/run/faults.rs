@@ -12,9 +12,8 @@ use hearth_core::GroupId;
 use super::stage::Stage;
 use crate::check::Outage;
 use crate::clock::{self, Clock, MILLISECOND, Micros, NEVER};
-use crate::cluster::layout::zone_of;
 use crate::report::{Injected, Report};
-use crate::workload::{Fault, FaultKind, Part, Who, Workload};
+use crate::workload::{Fault, FaultKind, Part, Who, Workload, zone_of};
 
 /// A signal or a cut takes hold within this time, after which the checker may rely on it.
 const TAKING_HOLD: Micros = 50 * MILLISECOND;
@@ -178,6 +177,7 @@ impl Faults {
         cluster.begin(&chosen, place, fault)?;
         let (nodes, relays): (Vec<_>, Vec<_>) =
             chosen.iter().partition(|&&it| it < cluster.nodes());
+        eprintln!("second {at_s:.1}: a {} begins", fault.kind);
         report.faults.push(Injected {
             kind: fault.kind,
             nodes: nodes.into_iter().map(|node: usize| node + 1).collect(),
@@ -229,19 +229,19 @@ impl Faults {
 
 /// The places that `who` names now.
 fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId, zones: u32) -> Result<Vec<usize>> {
+    let (nodes, relays) = (cluster.nodes(), cluster.relays());
     let part = match who {
-        Who::Number(number) => return Ok(vec![number as usize - 1]),
-        Who::Part(Part::All) => return Ok((0..cluster.nodes()).collect()),
         Who::Part(Part::Relay) => {
             let relays = (cluster.nodes()..).zip(cluster.relay_sockets()?);
             let busiest = relays.max_by_key(|&(_, sockets)| sockets);
             return Ok(vec![busiest.context("there is no relay")?.0]);
         }
-        Who::Part(Part::Relays) => {
-            let relays = (cluster.nodes()..).zip(cluster.relay_sockets()?);
-            return Ok(relays.map(|it| it.0).collect());
+        Who::Part(part) if part != Part::All => part,
+        _ => {
+            let places = who.fixed_places(nodes, relays, zones);
+            let places = places.filter(|all| all.iter().all(|&it| it < nodes + relays));
+            return places.context("there is no such server");
         }
-        Who::Part(part) => part,
     };
     let placement = cluster.placement(group)?;
     let leader = placement.leader.context("the group has no leader")? - 1;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use hearth_core::wire::call::GetBodies;
 
@@ -27,6 +27,9 @@ const SHORT_RECOVERY_LIMIT: Duration = Duration::from_secs(60);
 
 /// The clocks of two hosts drift apart by at most one part in this many.
 const DRIFT_PARTS: Micros = 10_000;
+
+/// More relays than this share one row in each second.
+const MOST_RELAY_ROWS: usize = 16;
 
 const MIB: f64 = 1024.0 * 1024.0;
 
@@ -81,7 +84,7 @@ impl Run<'_> {
         rows.extend(
             copies
                 .iter()
-                .flat_map(|copy| &copy.usages)
+                .flat_map(|copy| copy.usages.values())
                 .zip(1..)
                 .map(|(&usage, number)| row(format!("worker-{number}"), usage)),
         );
@@ -95,20 +98,19 @@ impl Run<'_> {
         self.report.incomplete.extend(failure);
         let board = self.measure(copies, played);
         self.count(copies);
+        self.shorten_seconds();
         if let Some(path) = &self.options.report {
             // Checking takes minutes, and may be cut short.
             self.report.save(path)?;
         }
+        eprintln!("checking the promises");
         if let Err(error) = self.check_promises(copies, played) {
             self.report
                 .incomplete
                 .add(format!("the promises could not be checked: {error:#}"));
         }
         played.faults.note_recoveries(&mut self.report);
-        if !self.report.promises.is_empty()
-            && !copies[0].is_unsettled()
-            && let Err(error) = self.check_texts(&copies[0], played)
-        {
+        if let Err(error) = self.check_texts(&copies[0], played) {
             (self.report.incomplete).add(format!("the texts could not be checked: {error:#}"));
         }
         if let Some(cluster) = &mut self.cluster {
@@ -116,6 +118,19 @@ impl Run<'_> {
         }
         self.weigh_entries();
         Ok(board)
+    }
+
+    /// A row for each worker and relay in each second would be most of a large run's report.
+    fn shorten_seconds(&mut self) {
+        let names = self.report.work.processes.keys();
+        let relays = names.filter(|it| it.starts_with("relay")).count();
+        let roles = [
+            ("worker", self.options.outside.listen.is_some()),
+            ("relay", relays > MOST_RELAY_ROWS),
+        ];
+        for (role, _) in roles.into_iter().filter(|(_, is_many)| *is_many) {
+            (self.report.work_by_second.iter_mut()).for_each(|it| it.merge_rows(role));
+        }
     }
 
     fn weigh_entries(&mut self) {
@@ -141,7 +156,7 @@ impl Run<'_> {
             (self.report.violations).extend(violations.chain(outcome.violations()));
             if copy.overdue > 0 {
                 let overdue = format!(
-                    "submissions had no verdict after settling: {}",
+                    "submissions had no verdict after settling: {}; logs were still growing, so views had no time to reach their heads",
                     copy.overdue
                 );
                 self.report.delays.add(overdue);
@@ -159,10 +174,12 @@ impl Run<'_> {
             .iter()
             .filter(|process| process.disk_mib.is_some() && process.peak_mib > 0.0);
         nodes.for_each(|node| board.add_peak_memory(node.peak_mib));
-        for (start, work) in (0..)
+        // The seconds go on while other copies settle.
+        let seconds = (0..)
             .step_by(SECOND as usize)
-            .zip(&self.report.work_by_second)
-        {
+            .zip(&self.report.work_by_second);
+        let has_workers = |work: &Work| work.processes.keys().any(|it| it.starts_with("worker"));
+        for (start, work) in seconds.filter(|(_, work)| has_workers(work)) {
             board.add_value(
                 Metric::DialsPerS,
                 None,
@@ -176,7 +193,7 @@ impl Run<'_> {
 
     fn count(&mut self, copies: &[Copy]) {
         let report = &mut self.report;
-        let mut lags = <[Tally; 3]>::default();
+        let mut lags = <[Tally; 4]>::default();
         report.history_per_s = copies[0].history_per_s.clone();
         let duration_s = self.workload.duration_s;
         let mut last =
@@ -212,6 +229,8 @@ impl Run<'_> {
                 report.absent_bodies += u64::from(wait.until == NEVER);
                 report.outdated_bodies += u64::from(wait.long_until().is_some());
             }
+            let machines = copy.efforts.iter().map(|(name, it)| it.report(name));
+            report.load_machines.extend(machines);
             for ((all, lag), of) in lags.iter_mut().zip(&copy.lags).zip(Clients::ALL) {
                 all.merge(&lag.all);
                 report.lagged.extend(lag.remark(of));
@@ -223,6 +242,7 @@ impl Run<'_> {
             report.schedule_lag_ms,
             report.reader_lag_ms,
             report.crowd_lag_ms,
+            report.turn_lag_ms,
         ] = lags.map(|lag| (lag.samples() > 0).then(|| lag.summary()));
     }
 
@@ -286,14 +306,21 @@ impl Run<'_> {
             let member = move |group| founders.get(&group).cloned();
             let mut logs = NodeLogs::new(runtime.handle().clone(), nodes.clone(), Box::new(member));
             if let Some(locator) = self.locator.clone() {
-                logs.replicas = Some(Box::new(move |group| locator.replicas(group)));
+                let unready = self.unready.clone();
+                logs.replicas = Some(Box::new(move |group| {
+                    let mut replicas = locator.replicas(group)?;
+                    replicas.retain(|node| !unready.contains(node));
+                    ensure!(!replicas.is_empty(), "no replica of {group} is ready");
+                    Ok(replicas)
+                }));
             }
             self.report.promises.push(check::check(
                 &mut history.lock().expect("no holder panics"),
                 &logs,
                 &conditions,
             )?);
-            let ask = |call: GetBodies| Ok(logs.call(0, call)?.bodies);
+            let ready = (0..).find(|node| !self.unready.contains(node));
+            let ask = |call: GetBodies| Ok(logs.call(ready.unwrap_or(0), call)?.bodies);
             let overdue = copy.outcome().overdue_bodies(&played.faults.excuses());
             let kept_back =
                 check::cached_among(ask, &copy.world.group_ids().unwrap_or_default(), overdue)?;

@@ -14,8 +14,9 @@ use serde::de::DeserializeOwned;
 
 use crate::control::socket;
 
-const ARRIVAL_LIMIT: Duration = Duration::from_secs(300);
-const GREETING_LIMIT: Duration = Duration::from_secs(10);
+/// How long a coordinator waits for the machines that it cannot do without.
+pub(super) const ARRIVAL_LIMIT: Duration = Duration::from_secs(300);
+const GREETING_LIMIT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(20);
 
 /// One coordinator's links to the others.
@@ -61,35 +62,44 @@ impl Meeting {
         }
     }
 
-    /// Gives the first copy what each of the others brings, but for those that have failed.
-    pub(super) fn hand_in<T: Serialize + DeserializeOwned>(&mut self, own: &T) -> Vec<T> {
+    /// Gives the first copy what each brings, if anything, and the others nothing.
+    pub(super) fn hand_in<T: Serialize + DeserializeOwned + Send>(
+        &mut self,
+        own: Option<T>,
+    ) -> Vec<Option<T>> {
+        // A socket that is kept from sending for a minute fails, so none begins until the first reads them all.
+        self.pool(());
         match self {
             Self::Guest(chair) => {
-                socket::send(chair, own).ok();
+                socket::send(chair, &own).ok();
                 Vec::new()
             }
-            Self::Chair(guests) => guests.iter_mut().flat_map(socket::receive).collect(),
+            Self::Chair(guests) => std::thread::scope(|scope| {
+                let read = |guest| scope.spawn(move || socket::receive::<Option<T>>(guest).ok()?);
+                let readers = Vec::from_iter(guests.iter_mut().map(read));
+                let theirs = readers.into_iter().map(|it| it.join().ok()?);
+                [own].into_iter().chain(theirs).collect()
+            }),
         }
     }
 }
 
 /// Listens until each guest has called with the token and its number, from 1. They come in that order.
-pub(super) fn admit(
+fn admit(
     address: &str,
     guests: usize,
     token: &str,
     abandoned: &AtomicBool,
 ) -> Result<Vec<TcpStream>> {
-    let listener = TcpListener::bind(address)
-        .with_context(|| format!("cannot listen for the other machines at {address}"))?;
-    listener.set_nonblocking(true)?;
+    let listener = listen(address)?;
     let mut seats: Vec<Option<TcpStream>> = (0..guests).map(|_| None).collect();
     let began = Instant::now();
-    while seats.iter().any(Option::is_none) {
+    while let Some(empty) = seats.iter().position(Option::is_none) {
         ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
         ensure!(
             began.elapsed() < ARRIVAL_LIMIT,
-            "not every machine called {address}"
+            "copy {} did not call {address}",
+            empty + 2
         );
         match listener.accept() {
             Err(error) if error.kind() == ErrorKind::WouldBlock => std::thread::sleep(POLL),
@@ -104,13 +114,27 @@ pub(super) fn admit(
     Ok(seats.into_iter().flatten().collect())
 }
 
-fn seat(mut guest: TcpStream, token: &str, seats: &mut [Option<TcpStream>]) -> Result<()> {
+/// A listener that does not block.
+pub(super) fn listen(address: &str) -> Result<TcpListener> {
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen for the other machines at {address}"))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// The number that a caller gives, if it also has the token.
+pub(super) fn greet(guest: &mut TcpStream, token: &str) -> Result<usize> {
     guest.set_nonblocking(false)?;
-    socket::prepare(&guest)?;
+    socket::prepare(guest)?;
     guest.set_read_timeout(Some(GREETING_LIMIT))?;
-    let (theirs, copy): (String, usize) = socket::receive(&mut guest)?;
+    let (theirs, number): (String, usize) = socket::receive(guest)?;
     ensure!(theirs == token, "its token is not this run's");
     guest.set_read_timeout(None)?;
+    Ok(number)
+}
+
+fn seat(mut guest: TcpStream, token: &str, seats: &mut [Option<TcpStream>]) -> Result<()> {
+    let copy = greet(&mut guest, token)?;
     let seat = seats.get_mut(copy.wrapping_sub(1));
     let seat = seat.filter(|seat| seat.is_none());
     *seat.context("its number is taken, or is not one of this run's")? = Some(guest);

@@ -3,6 +3,7 @@
 //! The calling thread owns the processes and injects the faults. Each copy of the workload has a
 //! thread of its own for its planner, which nothing else may hold up.
 
+mod calls;
 mod copy;
 mod crew;
 mod faults;
@@ -28,7 +29,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hearth_core::{GroupId, PublicKey};
 
 use self::copy::Copy;
-use self::crew::Crew;
+use self::crew::{Crew, Recruit};
 use self::faults::Faults;
 use self::folder::{Folder, Manifest};
 use self::logbook::{Gauges, Logbook};
@@ -44,6 +45,8 @@ use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
 use crate::cluster::cores::{self, Cores};
 use crate::cluster::{Cluster, Process};
 use crate::control::{Briefing, Command};
+use crate::fleet::plan::Plan;
+use crate::measure::Scoreboard;
 use crate::plan::World;
 use crate::report::{Pooled, Report};
 use crate::worker::{Servers, share_of_memory};
@@ -95,6 +98,7 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let groups = match run.side_by_side(&mut copies, Copy::load, None) {
         Ok(mut groups) => groups.swap_remove(0),
         Err(error) => {
+            eprintln!("loading did not finish: {error:#}");
             run.report.loading_s = began.elapsed().as_secs_f64();
             (run.report.incomplete).add(format!("loading did not finish: {error:#}"));
             run.note_processes(&[], &copies);
@@ -115,12 +119,14 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
     let board = run.judge(&copies, &played)?;
     run.keep(copies)?;
     run.report.conclude();
-    if options.outside.copy.is_some() && run.report.stopped_at_s.is_none() {
+    if options.outside.copy.is_some() {
         let outcomes = run.meeting.pool(run.report.outcome());
         run.report.include(outcomes);
         let own = (board.samples(), run.report.saved_by_second.clone());
-        let others = run.meeting.hand_in(&own);
-        run.report.pooled = (!others.is_empty()).then(|| Pooled::of(board, own.1, others));
+        let own = run.report.stopped_at_s.is_none().then_some(own);
+        let all = Vec::from_iter(run.meeting.hand_in(own).into_iter().flatten());
+        let board = Scoreboard::new(&run.workload);
+        run.report.pooled = (all.len() > 1).then(|| Pooled::of(board, all));
     }
     Ok(run.report)
 }
@@ -144,9 +150,13 @@ struct Run<'a> {
     locator: Option<Locator>,
     /// Absent if the cluster is someone else's.
     cluster: Option<Cluster>,
-    /// Present if the cluster is on a plan's machines, and this run makes its faults.
+    /// Present if the cluster is on a plan's machines.
+    plan: Option<Plan>,
+    /// Present if this run also makes their faults.
     stewards: Option<Stewards>,
     nodes: Vec<String>,
+    /// The places of a plan's nodes that were not ready at the end.
+    unready: Vec<usize>,
     relays: Vec<String>,
     roots: Option<String>,
     histories: Vec<Arc<Mutex<History>>>,
@@ -232,20 +242,29 @@ impl<'a> Run<'a> {
             (report.incomplete)
                 .add("no busy loop ran: the servers have no cores of their own".into());
         }
+        let clock = Clock {
+            offset: (ended - Clock::default().now()).max(0),
+        };
+        let plan = options.outside.plan.as_deref();
+        let plan = plan.map(|path| Plan::read(Some(path))).transpose()?;
+        let office = Office::open(options.outside.listen)?;
+        let is_first = options.outside.copy.is_none_or(|copy| copy.get() == 1);
+        let stewards = plan.as_ref().filter(|_| is_first);
+        let stewards = stewards.map(|plan| Stewards::open(plan, clock, &logbook, abandoned));
         Ok(Self {
             options,
             abandoned,
             workload,
             programs,
-            clock: Clock {
-                offset: (ended - Clock::default().now()).max(0),
-            },
+            clock,
             clock_error: 0,
             cores,
             report,
-            office: Office::open(options.outside.listen)?,
+            office,
             meeting: Meeting::Chair(Vec::new()),
-            stewards: Stewards::open(options, &logbook, abandoned)?,
+            stewards: stewards.transpose()?,
+            plan,
+            unready: Vec::new(),
             logbook,
             gauges: None,
             locator: Locator::new(options, roots.as_deref())?,
@@ -272,11 +291,6 @@ impl<'a> Run<'a> {
                 self.cores.pinned() && copies == 1,
             ),
         };
-        staffing.homes = self
-            .folder
-            .kept
-            .as_ref()
-            .map_or(staffing.homes, |kept| kept.home_workers);
         match self.options.outside.listen {
             Some(address) => eprintln!(
                 "waiting for {} workers at {address}",
@@ -289,11 +303,31 @@ impl<'a> Run<'a> {
             )?,
         }
         let host = site::host_key(&Servers::new(&self.nodes, self.roots.as_deref())?)?;
-        own.map(|copy| self.staff_copy(copy, staffing, host))
-            .collect()
+        // A kept history needs the workers that made it.
+        let lateness = self.plan.as_ref().filter(|plan| plan.kept.is_none());
+        let (lateness, wanted) = (lateness.map(|plan| plan.lateness), staffing.total());
+        own.map(|copy| {
+            let recruits = (self.office).recruit(wanted, lateness, self.clock, self.abandoned)?;
+            if recruits.len() < wanted {
+                eprintln!("going on with {} of {wanted} workers", recruits.len());
+                self.report.absent_workers = wanted - recruits.len();
+                staffing = Staffing::for_workers(&self.workload, recruits.len());
+            }
+            let kept = self.folder.kept.as_ref();
+            let mut staffing = staffing;
+            staffing.homes = kept.map_or(staffing.homes, |kept| kept.home_workers);
+            self.staff_copy(copy, staffing, recruits, host)
+        })
+        .collect()
     }
 
-    fn staff_copy(&mut self, copy: usize, staffing: Staffing, host: PublicKey) -> Result<Copy<'a>> {
+    fn staff_copy(
+        &mut self,
+        copy: usize,
+        staffing: Staffing,
+        recruits: Vec<Recruit>,
+        host: PublicKey,
+    ) -> Result<Copy<'a>> {
         // Copies are independent: each has members, groups and draws of its own.
         let workload = Workload {
             seed: self.workload.seed.wrapping_add((copy as u64) << 32),
@@ -301,9 +335,6 @@ impl<'a> Run<'a> {
         };
         let folder = self.folder.path.join(format!("copy-{}", copy + 1));
         let history = Arc::new(Mutex::new(History::open(&folder.join("records"))?));
-        let recruits = self
-            .office
-            .recruit(staffing.total(), self.clock, self.abandoned)?;
         self.clock_error = recruits
             .iter()
             .map(|recruit| recruit.round_trip)
@@ -354,12 +385,17 @@ impl<'a> Run<'a> {
             .map(|copy| copy.schedule.head_start())
             .max()
             .unwrap_or(0);
-        let head_starts: Option<Vec<_>> = self.meeting.pool(head_start).into_iter().collect();
-        let head_starts = head_starts.context("another copy could not be loaded")?;
+        // A copy that could not be loaded has left, and only the first is needed by the others.
+        let head_starts = self.meeting.pool(head_start);
+        if let Some((stewards, plan)) = self.stewards.as_ref().zip(self.plan.as_ref()) {
+            stewards.hold(plan, self.abandoned)?;
+        }
+        self.meeting.pool(())[0].context("the first copy could not be loaded")?;
         let busy_loops = self.start_busy_loops()?;
         let before = self.usages();
-        let zero = self.clock.now() + NOTICE + head_starts.into_iter().fold(0, Micros::max);
-        let (zero_s, group) = (outside::unix_s(self.clock, zero), groups[0]);
+        let zero =
+            self.clock.now() + NOTICE + head_starts.into_iter().flatten().fold(0, Micros::max);
+        let (zero_s, group) = (self.clock.unix_s(zero), groups[0]);
         eprintln!("time 0 is {zero_s:.3}, and group 1 is {group}");
         let quiet = zero + faults::quiet_time(&self.workload);
         let mut faults = Faults::new(&self.workload, groups, self.clock, zero);
@@ -370,30 +406,35 @@ impl<'a> Run<'a> {
             zero,
         ));
         if let Some(stewards) = &self.stewards {
-            stewards.start_gauges(self.clock, zero);
+            stewards.calls.start_gauges(zero);
         }
+        let meeting = std::mem::replace(&mut self.meeting, Meeting::Chair(Vec::new()));
+        let (meeting, is_alone) = (parking_lot::Mutex::new(meeting), copies.len() == 1);
         let play = |copy: &mut Copy| {
-            copy.play(zero, quiet);
+            copy.play(zero, quiet, !is_alone);
+            if is_alone {
+                copy.dismiss();
+                // Faults go on until every copy has ended. Checking would weigh on those that have not.
+                meeting.lock().pool(());
+            }
             Ok(())
         };
         if let Err(error) = self.side_by_side(copies, play, Some(&mut faults)) {
             self.report.incomplete.add(format!("{error:#}"));
         }
+        self.meeting = meeting.into_inner();
         self.gauges = None;
-        self.stewards.iter().for_each(Stewards::stop_gauges);
+        self.stewards.iter().for_each(|it| it.calls.stop_gauges());
         drop(busy_loops);
         copies.iter_mut().for_each(Copy::dismiss);
         if let Some(stopped) = copies.iter().filter_map(|copy| copy.stopped).min() {
             self.report.stopped_at_s = Some(stopped as f64 / 1e6);
-            // The other copies go on without this one.
-            self.meeting = Meeting::Chair(Vec::new());
         }
         self.note_processes(&before, copies);
         if let Some(cluster) = &mut self.cluster {
             faults.finish(cluster, &mut self.report);
         }
-        // Checking reads every log, which would weigh on copies that are still being timed.
-        self.share_faults(&mut faults, zero);
+        self.share_faults(&mut faults, zero)?;
         if let Some(file) = &self.options.outside.outages {
             match outside::outages(file, self.clock) {
                 Ok(outages) => faults.outages = outages,

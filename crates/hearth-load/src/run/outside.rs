@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hearth_core::GroupId;
@@ -10,20 +10,14 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
 use super::Options;
 use crate::check::Outage;
-use crate::clock::{self, Clock, Micros};
+use crate::clock::{self, Clock};
 use crate::cluster::Placement;
 
-const REPLY_WAIT: Duration = Duration::from_secs(30);
-
-/// The system's time at `moment`, in seconds since 1970.
-pub(super) fn unix_s(clock: Clock, moment: Micros) -> f64 {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    now.as_secs_f64() + (moment - clock.now()) as f64 / 1e6
-}
+pub(super) const REPLY_WAIT: Duration = Duration::from_secs(30);
 
 /// Reads the spans in which no group had a majority. Each line is two times, in seconds since 1970.
 pub(super) fn outages(file: &Path, clock: Clock) -> Result<Vec<Outage>> {
-    let origin_s = unix_s(clock, 0);
+    let origin_s = clock.unix_s(0);
     let outage = |line: &str| {
         let times: Result<Vec<f64>, _> = line.split_whitespace().map(str::parse).collect();
         match times.as_deref() {

@@ -1,8 +1,10 @@
 //! Where a run takes place: its cluster, and the workers that will load it.
 
-use std::net::{SocketAddr, TcpListener};
+use std::io::ErrorKind;
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,12 +13,13 @@ use hearth_core::{PublicKey, limits};
 
 use super::Options;
 use super::crew::{self, Recruit};
+use super::meeting::ARRIVAL_LIMIT;
 use crate::clock::Clock;
 use crate::cluster::cores::Cores;
 use crate::cluster::{Process, Spec, sandbox};
 use crate::control::socket;
 use crate::worker::Servers;
-use crate::workload::{Fault, FaultKind, Part, Who, Workload};
+use crate::workload::{Fault, FaultKind, Workload};
 
 /// The `hearth-load` and `hearth` programs.
 pub(super) struct Programs {
@@ -64,7 +67,7 @@ pub(super) fn spec(workload: &Workload, programs: &Programs, cores: &Cores) -> S
 
 fn needs_wire(fault: &Fault) -> bool {
     match fault.kind {
-        FaultKind::Isolate => matches!(fault.who, Who::Part(Part::Relay | Part::Relays)),
+        FaultKind::Isolate => fault.who.may_be_relay(),
         kind => matches!(kind, FaultKind::Vanish | FaultKind::Throttle),
     }
 }
@@ -143,7 +146,8 @@ pub(super) fn host_key(servers: &Servers) -> Result<PublicKey> {
 
 /// Takes in workers, from this machine or from others.
 pub(super) struct Office {
-    listener: TcpListener,
+    listener: Option<TcpListener>,
+    address: SocketAddr,
     token: String,
     /// The workers that were started here.
     pub(super) workers: Vec<Process>,
@@ -161,7 +165,8 @@ impl Office {
             .with_context(|| format!("cannot listen for workers at {address}"))?;
         listener.set_nonblocking(true)?;
         Ok(Self {
-            listener,
+            address: listener.local_addr()?,
+            listener: Some(listener),
             token,
             workers: Vec::new(),
         })
@@ -169,7 +174,7 @@ impl Office {
 
     pub(super) fn start_workers(&mut self, count: usize, tool: &Path, folder: &Path) -> Result<()> {
         for number in 1..=count {
-            let office = self.listener.local_addr()?.to_string();
+            let office = self.address.to_string();
             let mut worker = Process::worker(number, tool, folder, &office, &self.token);
             worker.start()?;
             self.workers.push(worker);
@@ -177,25 +182,59 @@ impl Office {
         Ok(())
     }
 
-    /// Waits for `count` workers.
+    /// Waits for `count` workers. With `lateness`, two thirds will do once no more have come for that long.
     pub(super) fn recruit(
         &mut self,
         count: usize,
+        lateness: Option<Duration>,
         clock: Clock,
         abandoned: &AtomicBool,
     ) -> Result<Vec<Recruit>> {
-        let mut recruits = Vec::new();
+        // Each is greeted on a thread of its own, so that a slow one holds up no other.
+        let (sender, greeted) = mpsc::channel();
+        let (mut recruits, mut greetings, mut last_came) = (Vec::new(), 0, Instant::now());
         while recruits.len() < count {
             ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
             if let Some(failure) = self.failure() {
                 bail!("{failure}");
             }
-            match Recruit::accept(&self.listener, &self.token, clock)? {
-                Some(recruit) => recruits.push(recruit),
-                None => std::thread::sleep(Duration::from_millis(5)),
+            if let Some(lateness) = lateness {
+                let (came, waited) = (recruits.len(), last_came.elapsed());
+                if waited >= lateness && 3 * came >= 2 * count {
+                    break;
+                }
+                let limit = ARRIVAL_LIMIT.max(lateness);
+                ensure!(waited < limit, "only {came} of {count} workers came");
+            }
+            while recruits.len() + greetings < count
+                && let Some((socket, caller)) = self.next_caller()?
+            {
+                let (sender, token) = (sender.clone(), self.token.clone());
+                std::thread::spawn(move || {
+                    let recruit = Recruit::greet(socket, &token, clock);
+                    let recruit = recruit.inspect_err(|it| eprintln!("turned {caller} away: {it}"));
+                    sender.send(recruit.ok()).ok()
+                });
+                greetings += 1;
+            }
+            if let Ok(recruit) = greeted.recv_timeout(Duration::from_millis(5)) {
+                greetings -= 1;
+                last_came = recruit.as_ref().map_or(last_came, |_| Instant::now());
+                recruits.extend(recruit);
             }
         }
-        Ok(crew::interleave(recruits, |it| it.machine))
+        if lateness.is_some() {
+            // Latecomers must be refused, or they would wait for good.
+            self.listener = None;
+        }
+        Ok(crew::interleave(recruits, |it| it.machine.clone()))
+    }
+
+    fn next_caller(&self) -> Result<Option<(TcpStream, SocketAddr)>> {
+        match self.listener.as_ref().map(TcpListener::accept).transpose() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+            accepted => Ok(accepted?),
+        }
     }
 
     /// How a worker that was started here failed, if one has.

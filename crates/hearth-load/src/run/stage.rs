@@ -15,6 +15,8 @@ use crate::workload::Fault;
 pub(super) trait Stage {
     fn nodes(&self) -> usize;
 
+    fn relays(&self) -> usize;
+
     /// How many sockets each relay has open. Nearly all are its readers'.
     fn relay_sockets(&mut self) -> Result<Vec<usize>>;
 
@@ -49,6 +51,10 @@ pub(super) trait Stage {
 impl Stage for Cluster {
     fn nodes(&self) -> usize {
         self.nodes.len()
+    }
+
+    fn relays(&self) -> usize {
+        self.relays.len()
     }
 
     fn relay_sockets(&mut self) -> Result<Vec<usize>> {

@@ -1,33 +1,39 @@
 //! A cluster on other machines, each of whose nodes and relays has a steward.
 
-use std::net::{Shutdown, TcpStream};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use hearth_core::GroupId;
-use parking_lot::Mutex;
+use signal_hook::consts::SIGUSR1;
 
+use super::Run;
+use super::calls::Calls;
 use super::faults::Faults;
 use super::logbook::Logbook;
-use super::outside::Locator;
+use super::meeting::ARRIVAL_LIMIT;
+use super::outside::{Locator, REPLY_WAIT};
 use super::stage::Stage;
-use super::{Options, Run, meeting};
 use crate::check::{Holdings, Outage};
-use crate::clock::{Clock, Micros, NEVER};
+use crate::clock::{self, Clock, Micros, NEVER, SECOND};
 use crate::cluster::{Placement, admin};
-use crate::control::socket;
 use crate::fleet::plan::{Plan, Port};
 use crate::fleet::steward::{Bulletin, Cue};
-use crate::report::ProcessReport;
-use crate::workload::Fault;
+use crate::report::{ProcessReport, Report};
+use crate::workload::{Fault, FaultKind};
+
+/// What the first coordinator prints when it waits for the operator's signal.
+pub(crate) const HOLDING: &str = "every copy is loaded; time 0 comes with SIGUSR1";
 
 /// How long an admin port may take to answer, before another node is asked.
 const ADMIN_LIMIT: Duration = Duration::from_secs(1);
 
-/// How long a steward may take over a cue, which may be to wait for a stop.
-const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+
+/// How far from its planned time a fault of the operator's is looked for.
+const OUTSIDE_ERROR: Micros = 45 * SECOND;
 
 /// How long a node that a fault set back may take to answer again.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(600);
@@ -40,19 +46,30 @@ pub(crate) struct Admins(Vec<Locator>);
 
 impl Admins {
     pub(crate) fn new(plan: &Plan) -> Result<Self> {
+        Self::with_limit(plan, ADMIN_LIMIT)
+    }
+
+    fn with_limit(plan: &Plan, limit: Duration) -> Result<Self> {
         let (urls, [token, roots]) = (plan.admin_urls(), plan.admin_keys()?);
-        let at = |url: &String| Locator::at(url, &token, &roots, urls.len(), ADMIN_LIMIT);
+        let at = |url: &String| Locator::at(url, &token, &roots, urls.len(), limit);
         Ok(Self(urls.iter().map(at).collect()))
     }
 
     pub(crate) fn wait_until_ready(&self, limit: Duration, abandoned: &AtomicBool) -> Result<()> {
-        let began = Instant::now();
-        for node in &self.0 {
-            while let Err(error) = node.get("/ready") {
-                ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
-                ensure!(began.elapsed() < limit, "a node is not ready: {error:#}");
-                std::thread::sleep(Duration::from_millis(50));
+        let deadline = Instant::now() + limit;
+        (0..self.0.len()).try_for_each(|node| self.wait_for(node, deadline, abandoned))
+    }
+
+    fn wait_for(&self, node: usize, deadline: Instant, abandoned: &AtomicBool) -> Result<()> {
+        let mut spoke = Instant::now();
+        while let Err(error) = self.0[node].get("/ready") {
+            ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
+            ensure!(Instant::now() < deadline, "a node is not ready: {error:#}");
+            if spoke.elapsed().as_secs() >= 10 {
+                eprintln!("waiting for node-{} to be ready: {error:#}", node + 1);
+                spoke = Instant::now();
             }
+            std::thread::sleep(POLL);
         }
         Ok(())
     }
@@ -60,123 +77,151 @@ impl Admins {
 
 pub(super) struct Stewards {
     admins: Admins,
-    /// By place.
-    links: Vec<Link>,
-    deaths: mpsc::Receiver<String>,
-}
-
-struct Link {
-    socket: TcpStream,
-    latest: Arc<Mutex<Bulletin>>,
-    answers: mpsc::Receiver<Result<u64, String>>,
-    holdings: mpsc::Receiver<Holdings>,
-}
-
-impl Link {
-    fn new(socket: TcpStream, logbook: Logbook, deaths: mpsc::Sender<String>) -> Result<Self> {
-        let mut incoming = socket.try_clone()?;
-        let latest: Arc<Mutex<Bulletin>> = Arc::new(Mutex::new(socket::receive(&mut incoming)?));
-        let (kept, (sender, answers)) = (Arc::clone(&latest), mpsc::channel());
-        let (lister, holdings) = mpsc::channel();
-        std::thread::spawn(move || {
-            loop {
-                let mut bulletin = kept.lock();
-                for (second, spent) in std::mem::take(&mut bulletin.readings) {
-                    logbook.spent(second, &bulletin.name, &spent);
-                }
-                bulletin.death.take().map(|it| deaths.send(it));
-                bulletin.holdings.take().map(|it| lister.send(it));
-                bulletin.answer.take().map(|it| sender.send(it));
-                let name = bulletin.name.clone();
-                drop(bulletin);
-                match socket::receive(&mut incoming) {
-                    Ok(next) => *kept.lock() = next,
-                    Err(_) => return deaths.send(format!("the machine of {name} was lost")),
-                }
-            }
-        });
-        Ok(Self {
-            socket,
-            latest,
-            answers,
-            holdings,
-        })
-    }
-}
-
-impl Drop for Link {
-    fn drop(&mut self) {
-        self.socket.shutdown(Shutdown::Both).ok();
-    }
+    pub(super) calls: Calls,
+    /// The kinds of fault that the operator makes.
+    outside: Vec<FaultKind>,
+    /// The places that such faults are meant to keep out now, once for each.
+    struck_outside: Vec<usize>,
 }
 
 impl Stewards {
-    /// Waits for them to call, if this is the first coordinator of a plan.
+    /// Waits for all of them to call.
     pub(super) fn open(
-        options: &Options,
+        plan: &Plan,
+        clock: Clock,
         logbook: &Logbook,
         abandoned: &AtomicBool,
-    ) -> Result<Option<Self>> {
-        let is_first = options.outside.copy.is_none_or(|copy| copy.get() == 1);
-        let Some(path) = options.outside.plan.as_deref().filter(|_| is_first) else {
-            return Ok(None);
-        };
-        let plan = Plan::read(Some(path))?;
-        let address = plan.chair(Port::Stewards)?.to_string();
-        let sockets = meeting::admit(&address, plan.servers().count(), &plan.token, abandoned)?;
-        let (sender, deaths) = mpsc::channel();
-        let links = sockets
-            .into_iter()
-            .map(|it| Link::new(it, logbook.clone(), sender.clone()));
-        Ok(Some(Self {
-            admins: Admins::new(&plan)?,
-            links: links.collect::<Result<_>>()?,
-            deaths,
-        }))
+    ) -> Result<Self> {
+        let (address, began) = (plan.chair(Port::Stewards)?.to_string(), Instant::now());
+        let calls = Calls::open(
+            &address,
+            plan.servers().count(),
+            &plan.token,
+            clock,
+            logbook,
+        )?;
+        for (place, machine) in plan.servers().enumerate() {
+            while calls.line(place).heard.is_none() {
+                ensure!(!abandoned.load(Ordering::Relaxed), "the run was given up");
+                let is_in_time = began.elapsed() < ARRIVAL_LIMIT;
+                ensure!(is_in_time, "{} did not call {address}", machine.address);
+                std::thread::sleep(POLL);
+            }
+        }
+        // A run that cannot be complete may be worth stopping now.
+        let lacks = calls.lines().flat_map(|line| line.latest.lacks.clone());
+        for lack in BTreeSet::from_iter(lacks) {
+            eprintln!("WARNING: {lack}");
+        }
+        Ok(Self {
+            admins: Admins::new(plan)?,
+            calls,
+            outside: plan.outside.clone(),
+            struck_outside: Vec::new(),
+        })
     }
 
-    /// Gives a cue to all these places, and only then waits for their answers.
-    fn ask(&self, places: impl IntoIterator<Item = usize>, cue: Cue) -> Vec<Result<u64>> {
-        let links = places.into_iter().map(|place| &self.links[place]);
-        let sent: Vec<_> = links
-            .map(|it| socket::send(&mut &it.socket, &cue).map(|()| it))
-            .collect();
-        let answer = |link: Result<&Link>| {
-            let answer = link?.answers.recv_timeout(ANSWER_LIMIT);
-            answer
-                .context("a machine did not answer")?
-                .map_err(|why| anyhow!(why))
-        };
-        sent.into_iter().map(answer).collect()
-    }
-
-    /// Has each steward read its server at the end of each second. Their seconds are late by half a
-    /// round trip. A steward that fails here shows as a lost machine.
-    pub(super) fn start_gauges(&self, clock: Clock, zero: Micros) {
-        self.ask(0..self.links.len(), Cue::StartGauge(zero - clock.now()));
-    }
-
-    /// Returns once the last readings are in the logbook.
-    pub(super) fn stop_gauges(&self) {
-        self.ask(0..self.links.len(), Cue::StopGauge);
+    /// If the operator makes faults, waits for their signal, so that they know when time 0 is.
+    pub(super) fn hold(&self, plan: &Plan, abandoned: &AtomicBool) -> Result<()> {
+        if self.outside.is_empty() {
+            return Ok(());
+        }
+        let is_released = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(SIGUSR1, Arc::clone(&is_released))?;
+        let places = plan.outside_faults()?.into_iter().flat_map(|it| it.1);
+        places.for_each(|place| self.calls.line(place).may_break = true);
+        eprintln!("{HOLDING}");
+        while !is_released.load(Ordering::Relaxed) && !abandoned.load(Ordering::Relaxed) {
+            std::thread::sleep(POLL / 10);
+        }
+        Ok(())
     }
 
     /// Has each steward stop its server, and leave its folder for the next run.
     pub(super) fn keep(&self) -> Result<()> {
-        let answers = self.ask(0..self.links.len(), Cue::Keep);
+        let answers = self.calls.ask(0..self.calls.len(), Cue::Keep);
         answers.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
     /// Each process's last bulletin, and each node's bytes on disk.
     fn weigh(&self) -> Vec<(Bulletin, Option<u64>)> {
-        let mut disks = self.ask(0..self.nodes(), Cue::WeighDisk).into_iter();
-        let row = |link: &Link| {
-            (
-                link.latest.lock().clone(),
-                disks.next().and_then(Result::ok),
-            )
+        let mut disks = self.calls.ask(0..self.nodes(), Cue::WeighDisk).into_iter();
+        let rows = self.calls.lines().map(|line| {
+            let bulletin = Bulletin {
+                usage: line.usage(),
+                timed_cpu_s: (line.latest.timed_cpu_s).filter(|_| line.restarts.is_empty()),
+                ..line.latest.clone()
+            };
+            (bulletin, disks.next().and_then(Result::ok))
+        });
+        rows.collect()
+    }
+
+    /// Waits for the nodes, and returns those that do not become ready.
+    fn unready_nodes(&self, is_stopped: bool, report: &mut Report) -> Vec<usize> {
+        let began = Instant::now();
+        let is_unready = |&node: &usize| {
+            // A run that was stopped is checked too, so it also waits, but not as long.
+            let limit = match is_stopped || !self.calls.line(node).is_open() {
+                true => RECOVERY_LIMIT / 10,
+                false => RECOVERY_LIMIT,
+            };
+            let waited = (self.admins).wait_for(node, began + limit, &AtomicBool::new(false));
+            let note = |error| report.incomplete.add(format!("{error:#}"));
+            waited.map_err(note).is_err()
         };
-        self.links.iter().map(row).collect()
+        (0..self.nodes()).filter(is_unready).collect()
+    }
+
+    /// Waits a while for each machine that the operator has struck to speak again.
+    fn await_returns(&self, is_stopped: bool) {
+        let (began, limit) = (Instant::now(), clock::duration(OUTSIDE_ERROR));
+        while !is_stopped && began.elapsed() < limit && self.calls.is_any_awaited() {
+            std::thread::sleep(POLL);
+        }
+    }
+
+    /// Gives each of the operator's faults the times at which its machines fell silent and spoke again.
+    /// One that left no such trace was not made.
+    fn witness(&self, zero: Micros, report: &mut Report) {
+        let is_outside = |kind| self.outside.contains(&kind);
+        for fault in report.faults.iter_mut().filter(|it| is_outside(it.kind)) {
+            let [at, until] = [fault.at_s, fault.until_s].map(|it| zero + clock::seconds(it));
+            let starts = at - OUTSIDE_ERROR..at + OUTSIDE_ERROR;
+            let relays = fault.relays.iter().map(|number| self.nodes() + number);
+            let seen = fault.nodes.iter().copied().chain(relays).map(|number| {
+                let line = self.calls.line(number - 1);
+                let spans = match fault.kind {
+                    FaultKind::Power => &line.restarts,
+                    _ => &line.silences,
+                };
+                let is_it =
+                    |(from, to): &(_, _)| starts.contains(from) && to - from >= (until - at) / 2;
+                spans
+                    .iter()
+                    .copied()
+                    .find(is_it)
+                    .ok_or_else(|| line.latest.name.clone())
+            });
+            match seen.collect::<Result<Vec<_>, _>>() {
+                Ok(spans) => {
+                    let since_zero = |it: Option<Micros>| (it.unwrap_or(at) - zero) as f64 / 1e6;
+                    fault.at_s = since_zero(spans.iter().map(|it| it.0).min());
+                    fault.until_s = since_zero(spans.iter().map(|it| it.1).max());
+                }
+                Err(name) => report.incomplete.add(format!(
+                    "a fault was not injected: {name} was not seen to go and return for the {} at {:.0} s",
+                    fault.kind, fault.at_s
+                )),
+            }
+        }
+        for line in self
+            .calls
+            .lines()
+            .filter(|it| it.may_break && !it.is_open())
+        {
+            (report.deaths).add(format!("the machine of {} was lost", line.latest.name));
+        }
     }
 }
 
@@ -185,20 +230,30 @@ impl Stage for Stewards {
         self.admins.0.len()
     }
 
+    fn relays(&self) -> usize {
+        self.calls.len() - self.nodes()
+    }
+
     fn relay_sockets(&mut self) -> Result<Vec<usize>> {
-        let counts = self.ask(self.nodes()..self.links.len(), Cue::CountSockets);
-        counts
-            .into_iter()
-            .map(|count| Ok(count? as usize))
-            .collect()
+        let is_there = |place: &usize| !self.struck_outside.contains(place);
+        let places = self.nodes()..self.calls.len();
+        let counts = (self.calls).ask(places.clone().filter(is_there), Cue::CountSockets);
+        let mut counts = counts.into_iter();
+        let count = |place| match is_there(&place) {
+            true => Ok(counts.next().context("a relay was not asked")?? as usize),
+            false => Ok(0),
+        };
+        places.map(count).collect()
     }
 
     fn is_reachable(&self, node: usize) -> bool {
-        self.links[node].latest.lock().is_reachable
+        let line = self.calls.line(node);
+        line.is_open() && line.latest.is_reachable && !self.struck_outside.contains(&node)
     }
 
+    /// Nobody can be sure when a fault of the operator's holds, so it never makes an outage.
     fn is_out(&self, node: usize) -> bool {
-        self.links[node].latest.lock().is_out
+        self.calls.line(node).latest.is_out
     }
 
     fn placement(&self, group: GroupId) -> Result<Placement> {
@@ -207,24 +262,35 @@ impl Stage for Stewards {
     }
 
     fn holdings(&self) -> Result<Vec<Holdings>> {
-        let answers = self.ask(0..self.nodes(), Cue::ListTexts).into_iter();
-        let listed = answers.zip(&self.links);
+        let answers = self.calls.ask(0..self.nodes(), Cue::ListTexts).into_iter();
+        let listed = answers.zip(self.calls.lines());
         listed
-            .map(|(answer, link)| answer.and_then(|_| Ok(link.holdings.try_recv()?)))
+            .map(|(answer, mut line)| answer.and_then(|_| line.holdings.take().context("no list")))
             .collect()
     }
 
-    fn begin(&mut self, places: &[usize], number: usize, _: &Fault) -> Result<()> {
-        let answers = self.ask(places.iter().copied(), Cue::Begin(number));
+    fn begin(&mut self, places: &[usize], number: usize, fault: &Fault) -> Result<()> {
+        if self.outside.contains(&fault.kind) {
+            self.struck_outside.extend(places);
+            return Ok(());
+        }
+        let answers = self.calls.ask(places.iter().copied(), Cue::Begin(number));
         if answers.iter().any(Result::is_err) {
             let struck = places.iter().zip(&answers).filter(|(_, it)| it.is_ok());
-            self.ask(struck.map(|(&place, _)| place), Cue::End(number));
+            (self.calls).ask(struck.map(|(&place, _)| place), Cue::End(number));
         }
         answers.into_iter().try_for_each(|answer| answer.map(drop))
     }
 
-    fn end(&mut self, places: &[usize], number: usize, _: &Fault) -> Vec<anyhow::Error> {
-        let answers = self.ask(places.iter().copied(), Cue::End(number));
+    fn end(&mut self, places: &[usize], number: usize, fault: &Fault) -> Vec<anyhow::Error> {
+        if self.outside.contains(&fault.kind) {
+            for place in places {
+                let once = self.struck_outside.iter().position(|it| it == place);
+                once.map(|it| self.struck_outside.swap_remove(it));
+            }
+            return Vec::new();
+        }
+        let answers = self.calls.ask(places.iter().copied(), Cue::End(number));
         answers.into_iter().filter_map(Result::err).collect()
     }
 
@@ -234,7 +300,9 @@ impl Stage for Stewards {
     }
 
     fn deaths(&mut self) -> Vec<String> {
-        self.deaths.try_iter().collect()
+        let deaths = self.calls.lines();
+        let deaths = deaths.flat_map(|mut line| std::mem::take(&mut line.deaths));
+        deaths.inspect(|death| eprintln!("{death}")).collect()
     }
 
     fn pace(&mut self) -> Result<Option<Duration>> {
@@ -243,33 +311,42 @@ impl Stage for Stewards {
 }
 
 impl Run<'_> {
-    /// Waits until every copy has settled, and tells each what the stewards did and saw.
-    pub(super) fn share_faults(&mut self, faults: &mut Faults, zero: Micros) {
-        let mut processes = Vec::new();
+    /// Tells each copy what the stewards did and saw.
+    pub(super) fn share_faults(&mut self, faults: &mut Faults, zero: Micros) -> Result<()> {
+        let (mut processes, mut unready) = (Vec::new(), Vec::new());
         if let Some(stewards) = &mut self.stewards {
             faults.finish(stewards, &mut self.report);
+            let is_stopped = self.abandoned.load(Ordering::Relaxed);
+            unready = stewards.unready_nodes(is_stopped, &mut self.report);
+            stewards.await_returns(is_stopped);
             processes = stewards.weigh();
-            // A run that was stopped is checked too, so it also waits, but not as long.
-            let limit = match self.abandoned.load(Ordering::Relaxed) {
-                true => RECOVERY_LIMIT / 10,
-                false => RECOVERY_LIMIT,
-            };
-            if let Err(error) = stewards
-                .admins
-                .wait_until_ready(limit, &AtomicBool::new(false))
-            {
-                self.report.incomplete.add(format!("{error:#}"));
-            }
+            stewards.witness(zero, &mut self.report);
             self.report.deaths.extend(stewards.deaths());
         }
         let span = |from: Micros, to: Micros| (from - zero, to.saturating_sub(zero));
         let total = faults.outages.iter().filter(|it| it.groups.is_none());
         let outages: Vec<_> = total.map(|it| span(it.from_us, it.to_us)).collect();
         let throttles: Vec<_> = faults.throttles.iter().map(|it| span(it.0, it.1)).collect();
-        let pooled = self.meeting.pool((processes, outages, throttles));
-        let Some((processes, outages, throttles)) = pooled.into_iter().next().flatten() else {
-            return;
+        let pooled = self.meeting.pool((processes, outages, throttles, unready));
+        let Some((processes, outages, throttles, unready)) = pooled.into_iter().next().flatten()
+        else {
+            return Ok(());
         };
+        for node in &unready {
+            let why = format!(
+                "not every node's log was read: node-{} is not ready",
+                node + 1
+            );
+            self.report.incomplete.add(why);
+        }
+        if let Some(plan) = &self.plan {
+            // Each copy asks another node where its groups are.
+            let nodes = (0..).zip(Admins::with_limit(plan, REPLY_WAIT)?.0);
+            let ready = nodes.filter(|(node, _)| !unready.contains(node));
+            let copy = self.options.outside.copy.map_or(0, |it| it.get() - 1);
+            self.locator = ready.cycle().nth(copy).map(|(_, locator)| locator);
+        }
+        self.unready = unready;
         let rows = processes.into_iter().map(|(bulletin, disk)| ProcessReport {
             name: bulletin.name,
             cpu_s: bulletin.usage.cpu_s,
@@ -291,5 +368,6 @@ impl Run<'_> {
                 .map(|it| (zero + it.0, zero + it.1))
                 .collect();
         }
+        Ok(())
     }
 }

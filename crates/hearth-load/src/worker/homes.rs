@@ -42,7 +42,11 @@ impl Homes {
             shared.briefing.seed,
             &shared.briefing.population,
         ));
-        let lanes = Lanes::start();
+        let teller = Rc::clone(shared);
+        let lanes = Lanes::start(move |wait| {
+            let since = teller.clock.now() - wait.as_micros() as Micros;
+            teller.tell_lag(Clients::Waiting, since);
+        });
         let porter = |place| PersonalServer::start(shared, &people, &lanes, Caller::Porter(place));
         let porters = (0..PORTERS).map(porter).collect();
         Self {
@@ -76,6 +80,11 @@ impl Homes {
         let unconnected = self.homes.values().filter(|it| !it.borrow().is_ready());
         let mut unready = self.moving_in.iter().chain(unconnected);
         unready.find_map(|it| it.borrow().home)
+    }
+
+    pub(super) fn count_unready(&self) -> usize {
+        let unconnected = self.homes.values().filter(|it| !it.borrow().is_ready());
+        self.newcomers.len() + self.moving_in.len().max(unconnected.count())
     }
 
     /// Meters what the servers receive from `zero` to `end`.

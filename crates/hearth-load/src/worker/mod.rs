@@ -41,7 +41,9 @@ use self::system::Slice;
 pub(crate) use self::system::share_of_memory;
 use crate::clock::{Clock, MILLISECOND, Micros, SECOND};
 use crate::cluster::Usage;
-use crate::control::{CLOCK_PROBES, Clients, Command, Notice, ReaderPlan, socket};
+use crate::control::{
+    CLOCK_PROBES, Clients, Command, MACHINE_VARIABLE, Notice, ReaderPlan, socket,
+};
 use crate::gauge::Gauge;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -58,10 +60,10 @@ const PULSE: Micros = 20 * MILLISECOND;
 
 /// Works for the coordinator at `address` until its run ends.
 pub fn work(address: &str) -> Result<()> {
-    let token = socket::token()?;
+    let (token, machine) = (socket::token()?, std::env::var(MACHINE_VARIABLE).ok());
     let mut writer = socket::call(address)?;
     let mut reader = BufReader::new(writer.try_clone()?);
-    socket::send(&mut writer, &Notice::Hello(token))?;
+    socket::send(&mut writer, &Notice::Hello(token, machine))?;
     let clock = find_clock(&mut reader, &mut writer)
         .context("the coordinator hung up; is the token its own?")?;
     let Command::Brief(briefing) = socket::receive(&mut reader)? else {
@@ -155,7 +157,8 @@ async fn serve(
                     Some(format!("server {}", home + 1))
                 }) {
                     if shared.clock.now() >= told + SECOND {
-                        shared.tell(&Notice::Unready(who));
+                        let left = homes.as_ref().map_or(0, Homes::count_unready);
+                        shared.tell(&Notice::Unready(who, left + readers.count_unready()));
                         told = shared.clock.now();
                     }
                     anyhow::ensure!(!commands.is_closed(), "the coordinator has gone");
@@ -164,6 +167,7 @@ async fn serve(
                 shared.tell(&Notice::Ready);
             }
             Command::Start { zero, end } => {
+                eprintln!("time 0 is {:.3}", shared.clock.unix_s(zero));
                 gauge = Some(shared.start_gauge(zero));
                 system::take_seat(&shared.briefing.seat);
                 homes.iter_mut().for_each(|homes| homes.start(zero, end));
@@ -240,6 +244,10 @@ impl Readers {
     /// The name of one that is not yet prepared.
     fn unready(&self) -> Option<String> {
         Some(self.unprepared.iter().find_map(Weak::upgrade)?.to_string())
+    }
+
+    fn count_unready(&self) -> usize {
+        self.unprepared.iter().filter_map(Weak::upgrade).count()
     }
 
     fn start(&self, shared: &Rc<Shared>, zero: Micros, end: Micros) {

@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 
+use hearth_client::count;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::clock::{Clock, NEVER};
-use crate::control::Command;
+use crate::clock::{Clock, MILLISECOND, Micros, NEVER};
+use crate::control::{Command, Order};
 
 /// Passes on each command at once, and each order when it is due, until either side closes.
 /// The queues need no bound of their own, because the planner runs only a moment ahead.
@@ -22,7 +23,11 @@ pub(super) fn pace(
         let next = waiting.first_key_value().map_or(NEVER, |(&(at, _), _)| at);
         match incoming.recv_timeout(clock.until(next)) {
             Ok(Command::Orders(orders)) => {
+                let now = clock.now();
                 for order in orders {
+                    if matches!(order.2, Order::Submit(_)) {
+                        note_arrival(now - order.0);
+                    }
                     count += 1;
                     waiting.insert((order.0, count), order);
                 }
@@ -39,5 +44,15 @@ pub(super) fn pace(
         if !orders.is_empty() {
             due.send(Command::Orders(orders)).ok()?;
         }
+    }
+}
+
+/// Tells the lag that the planner and its link cause from that of the worker.
+fn note_arrival(lateness: Micros) {
+    match lateness / MILLISECOND {
+        ..1 => count!("orders.in_time"),
+        1..10 => count!("orders.late_by_1_ms"),
+        10..100 => count!("orders.late_by_10_ms"),
+        100.. => count!("orders.late_by_100_ms"),
     }
 }

@@ -312,13 +312,60 @@ pub enum FaultKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(
     untagged,
-    expecting = r#"expected "leader", "follower", "majority", "zone", "all", "relay" or a number"#
+    deny_unknown_fields,
+    expecting = r#"expected "leader", "follower", "majority", "zone", "all", "relay", a number, { zone = N } or { relay = N }"#
 )]
 pub enum Who {
     /// Nodes named by their part in a group.
     Part(Part),
     /// One node, counted from 1.
     Number(u32),
+    /// Every node and relay of one zone.
+    Zone {
+        /// The zone, counted from 1.
+        zone: u32,
+    },
+    /// One relay.
+    Relay {
+        /// The relay, counted from 1.
+        relay: u32,
+    },
+}
+
+impl Who {
+    /// The places that it names whoever leads, if it is that plain. Places count the nodes from 0, and then the relays.
+    pub(crate) fn fixed_places(
+        self,
+        nodes: usize,
+        relays: usize,
+        zones: u32,
+    ) -> Option<Vec<usize>> {
+        let of_zone =
+            |zone: u32, count| (0..count).filter(move |&it| zone_of(it, zones) == zone as usize);
+        Some(match self {
+            Self::Number(number) => vec![number as usize - 1],
+            Self::Relay { relay } => vec![nodes + relay as usize - 1],
+            Self::Zone { zone } => {
+                let relays = of_zone(zone, relays).map(|it| nodes + it);
+                of_zone(zone, nodes).chain(relays).collect()
+            }
+            Self::Part(Part::All) => (0..nodes).collect(),
+            Self::Part(_) => return None,
+        })
+    }
+
+    /// Whether a relay can be among those that it names.
+    pub(crate) fn may_be_relay(self) -> bool {
+        matches!(
+            self,
+            Self::Part(Part::Relay) | Self::Relay { .. } | Self::Zone { .. }
+        )
+    }
+}
+
+/// The zone, from 1, of the node or the relay that has this many of its kind before it.
+pub(crate) fn zone_of(before: usize, zones: u32) -> usize {
+    before % zones as usize + 1
 }
 
 /// Nodes named by their part in a group.

@@ -182,18 +182,29 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
         (1..=groups).contains(&fault.group),
         "group must be from 1 to {groups}"
     );
-    if let Who::Number(number) = fault.who {
-        ensure!(
+    let (zones, relays) = (people.zones, workload.machines.relays);
+    match fault.who {
+        Who::Number(number) => ensure!(
             (1..=nodes).contains(&number),
             "a server's number must be from 1 to {nodes}"
-        );
+        ),
+        Who::Zone { zone } => ensure!(
+            (1..=zones).contains(&zone),
+            "a zone's number must be from 1 to {zones}"
+        ),
+        Who::Relay { relay } => ensure!(
+            (1..=relays).contains(&relay),
+            "a relay's number must be from 1 to the {relays} of [machines]"
+        ),
+        Who::Part(_) => {}
     }
     ensure!(
         !matches!(fault.who, Who::Part(Part::Relay | Part::Relays)) || workload.machines.relays > 0,
         "who is a relay, and [machines] has no relays"
     );
     ensure!(
-        fault.who != Who::Part(Part::Zone) || people.zones >= 3 && people.replicas >= 3,
+        !matches!(fault.who, Who::Part(Part::Zone) | Who::Zone { .. })
+            || zones >= 3 && people.replicas >= 3,
         "who is a zone, which needs at least three zones and three replicas"
     );
     match (fault.kind, fault.mbit_s) {

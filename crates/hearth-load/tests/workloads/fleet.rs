@@ -1,15 +1,17 @@
 //! A run on several machines, each of which is a loopback address here.
 #![cfg(target_os = "linux")]
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::PathBuf;
-use std::process::{Command, Output};
+use std::process::{Child, Command, Output};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::{Bench, TOOL, metric, number, small};
+use crate::{Bench, TOOL, metric, number, small, workloads};
 
 fn fleet(bench: &Bench, words: &str) -> Output {
     let mut command = Command::new(TOOL);
@@ -175,4 +177,174 @@ fn the_other_copies_are_reported_when_a_load_machine_is_lost() {
     let report: Value = serde_json::from_slice(&report).unwrap();
     assert_eq!(report["copies"][0]["passed"], true);
     assert_eq!(report["copies"][1]["summary"], "it ended without a result");
+}
+
+/// Machines that each play their part by a command of their own.
+struct Players<'a> {
+    bench: &'a Bench,
+    children: BTreeMap<usize, Child>,
+}
+
+impl<'a> Players<'a> {
+    /// Plans `workload`, and starts these machines.
+    fn start(bench: &'a Bench, workload: &str, options: &str, numbers: &[usize]) -> Self {
+        fs::write(bench.folder.path().join("workload.toml"), workload).unwrap();
+        let words =
+            format!("plan workload.toml --machines machines.toml --out plan.json {options}");
+        let planned = fleet(bench, words.trim());
+        assert!(planned.status.success(), "{}", last_line(&planned));
+        let children = BTreeMap::new();
+        let mut players = Self { bench, children };
+        numbers.iter().for_each(|&number| players.play(number));
+        players
+    }
+
+    fn file(&self, number: usize, ending: &str) -> PathBuf {
+        self.bench.folder.path().join(format!("{number}.{ending}"))
+    }
+
+    fn play(&mut self, number: usize) {
+        let mut command = Command::new(TOOL);
+        command.args(["fleet", "play", "plan.json", &format!("--machine={number}")]);
+        command.stdout(fs::File::create(self.file(number, "json")).unwrap());
+        command.stderr(fs::File::create(self.file(number, "log")).unwrap());
+        let folder = self.bench.folder.path();
+        command.current_dir(folder).env("TMPDIR", folder);
+        self.children.insert(number, command.spawn().unwrap());
+    }
+
+    /// Waits for a machine to print these words, or to end.
+    fn await_words(&mut self, number: usize, words: &str) {
+        let log = self.file(number, "log");
+        let has_said = || fs::read_to_string(&log).unwrap().contains(words);
+        let child = self.children.get_mut(&number).unwrap();
+        while !has_said() && child.try_wait().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    fn signal(&self, number: usize, signal: Signal) {
+        kill_process(Pid::from_child(&self.children[&number]), signal).unwrap();
+    }
+
+    fn kill(&mut self, number: usize) {
+        self.signal(number, Signal::KILL);
+        self.children.get_mut(&number).unwrap().wait().unwrap();
+    }
+
+    /// Waits for all to end, and gives the last line of `gather`.
+    fn gather(&mut self) -> String {
+        self.children.values_mut().for_each(|it| drop(it.wait()));
+        let files = self.children.keys().map(|number| format!(" {number}.json"));
+        last_line(&fleet(
+            self.bench,
+            &format!("gather{}", String::from_iter(files)),
+        ))
+    }
+
+    fn report(&self, number: usize) -> Value {
+        serde_json::from_slice(&fs::read(self.file(number, "report.json")).unwrap()).unwrap()
+    }
+}
+
+impl Drop for Players<'_> {
+    fn drop(&mut self) {
+        for child in self.children.values_mut() {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+    }
+}
+
+/// A few seconds of steady load, with these faults.
+fn steady(faults: &str) -> String {
+    let mut workload: toml::Table = small("silence").parse().unwrap();
+    workload.retain(|key, _| key != "fault" && key != "check");
+    workload["duration_s"] = 3.into();
+    workload.to_string() + faults
+}
+
+#[test]
+fn a_copy_does_without_a_machine_that_never_comes() {
+    let bench = Bench::new();
+    let _claim = write_machines(&bench, &["node", "node", "node", "load", "load", "load"]);
+    let file = bench.folder.path().join("machines.toml");
+    let machines = fs::read_to_string(&file).unwrap();
+    fs::write(file, format!("late_s = 1\n{machines}")).unwrap();
+    let mut players = Players::start(&bench, &steady(""), "", &[1, 2, 3, 4, 6]);
+    assert_eq!(players.gather(), "PASS: 1 of 1 reports passed");
+    let report = players.report(4);
+    assert_eq!(report["absent_workers"], 1);
+    assert_eq!(report["load_machines"][1]["name"], "machine 6");
+}
+
+#[test]
+fn the_first_copy_goes_on_serving_the_others_when_it_loses_a_machine() {
+    let bench = Bench::new();
+    let roles = ["node", "node", "node", "load", "load", "load", "load"];
+    let _claim = write_machines(&bench, &roles);
+    let fault = "[[fault]]\nat_s = 2\nfor_s = 0.5\nkind = \"kill\"\nwho = 2\n";
+    // No fault is of this kind, so it only holds time 0 back.
+    let options = "--scale --outside power";
+    let mut players = Players::start(&bench, &steady(fault), options, &[1, 2, 3, 4, 5, 6, 7]);
+    players.await_words(4, "SIGUSR1");
+    players.kill(5);
+    players.signal(4, Signal::USR1);
+    assert_eq!(players.gather(), "INCOMPLETE: 0 of 2 reports passed");
+    let [first, second] = [4, 6].map(|number| players.report(number));
+    assert!(first["incomplete"].to_string().contains("on machine 5"));
+    assert_eq!(first["faults"][0]["nodes"][0], 2);
+    assert_eq!(second["copies"][1]["passed"], true);
+    assert!(number(&second["texts"]["kept"]) > 0.0);
+}
+
+const POWER_CUT: &str = "[[fault]]\nat_s = 1\nfor_s = 0\nkind = \"power\"\nwho = 2\n";
+
+#[test]
+fn a_node_whose_power_the_operator_cuts_comes_back_with_its_data() {
+    let bench = Bench::new();
+    let claim = write_machines(&bench, &["node", "node", "node", "load"]);
+    let mut players = Players::start(&bench, &steady(POWER_CUT), "--outside power", &[1, 2, 3, 4]);
+    players.await_words(4, "SIGUSR1");
+    players.signal(4, Signal::USR1);
+    players.kill(2);
+    // The node ends a moment after its steward.
+    let address = claim.local_addr().unwrap().to_string();
+    while TcpListener::bind(address.replace(".1:7699", ".2:7700")).is_err() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    players.play(2);
+    assert_eq!(players.gather(), "PASS: 1 of 1 reports passed");
+    let report = players.report(4);
+    assert_eq!(report["faults"][0]["nodes"][0], 2);
+    assert!(number(&report["texts"]["kept"]) > 0.0);
+}
+
+#[test]
+fn a_fault_that_the_operator_did_not_make_leaves_the_run_incomplete() {
+    let bench = Bench::new();
+    let _claim = write_machines(&bench, &["node", "node", "node", "load"]);
+    let mut players = Players::start(&bench, &steady(POWER_CUT), "--outside power", &[1, 2, 3, 4]);
+    players.await_words(4, "SIGUSR1");
+    players.signal(4, Signal::USR1);
+    assert_eq!(players.gather(), "INCOMPLETE: 0 of 1 reports passed");
+    let incomplete = &players.report(4)["incomplete"]["counts"];
+    assert_eq!(incomplete["a fault was not injected"], 1);
+}
+
+#[test]
+fn each_of_several_networks_has_the_load_and_the_limits_of_one() {
+    let read = |name: &str| {
+        let text = fs::read_to_string(workloads().join(format!("{name}.toml")));
+        let mut workload: toml::Table = text.unwrap().parse().unwrap();
+        workload.retain(|key, _| !["name", "fault"].contains(&key));
+        let mut drop = |table, key| workload[table].as_table_mut().unwrap().remove(key);
+        let _ = [
+            drop("population", "zones"),
+            drop("scale", "copies"),
+            drop("scale", "group_servers"),
+        ];
+        workload
+    };
+    assert_eq!(read("three-networks"), read("whole-network"));
+    assert_eq!(read("ten-networks"), read("whole-network"));
 }

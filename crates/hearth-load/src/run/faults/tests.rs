@@ -16,6 +16,10 @@ impl Stage for Pretence {
         3 + self.spares
     }
 
+    fn relays(&self) -> usize {
+        2
+    }
+
     fn relay_sockets(&mut self) -> Result<Vec<usize>> {
         Ok(vec![900, 40])
     }
@@ -98,6 +102,19 @@ fn a_zone_is_the_leader_and_every_third_node() {
     };
     let struck = choose(&mut stage, Who::Part(Part::Zone), GroupId([0; 20]), 3);
     assert_eq!(struck.unwrap(), [2, 5, 8]);
+}
+
+#[test]
+fn a_numbered_zone_takes_its_relays_with_it() {
+    let mut stage = Pretence {
+        spares: 3,
+        ..Pretence::default()
+    };
+    let mut struck = |who| choose(&mut stage, who, GroupId([0; 20]), 3).ok();
+    assert_eq!(struck(Who::Zone { zone: 2 }), Some(vec![1, 4, 7]));
+    assert_eq!(struck(Who::Zone { zone: 3 }), Some(vec![2, 5]));
+    assert_eq!(struck(Who::Relay { relay: 1 }), Some(vec![6]));
+    assert_eq!(struck(Who::Relay { relay: 3 }), None);
 }
 
 #[test]

@@ -267,7 +267,7 @@ impl Worker for PersonalServer {
             true if self.has_work() => Some(Lane::Bulk),
             // Readers may be waiting for a body that no cache has.
             true if self.resident.is_some() && !self.held.values().any(|it| *it) => {
-                Some(Lane::Bulk)
+                Some(Lane::Idle)
             }
             _ => None,
         }
