@@ -156,7 +156,7 @@ impl Run<'_> {
             (self.report.violations).extend(violations.chain(outcome.violations()));
             if copy.overdue > 0 {
                 let overdue = format!(
-                    "submissions had no verdict after settling: {}; logs were still growing, so views had no time to reach their heads",
+                    "submissions had no verdict after settling: {}; if logs were still growing, views had no time to reach their heads",
                     copy.overdue
                 );
                 self.report.delays.add(overdue);

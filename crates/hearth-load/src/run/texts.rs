@@ -20,6 +20,9 @@ const LEAST_MENDING: Micros = 10 * SECOND;
 
 const POLL: Duration = Duration::from_millis(250);
 
+/// One copy's census, and its complaints.
+type Counted = (TextCensus, Vec<String>);
+
 impl Copy<'_> {
     /// The members who allow caching.
     fn caching_owners(&self) -> HashSet<Owner> {
@@ -85,12 +88,12 @@ impl Run<'_> {
         Ok(groups)
     }
 
-    /// The census of each copy that has handed in its texts, with its complaints.
+    /// The census of each copy that has handed in its texts.
     fn count_texts(
         &self,
         copies: &[Option<Vec<GroupTexts>>],
         played: &Played,
-    ) -> Result<Vec<Option<(TextCensus, Vec<String>)>>> {
+    ) -> Result<Vec<Option<Counted>>> {
         let Some(stage) = self.stage().filter(|_| copies.iter().any(Option::is_some)) else {
             return Ok(Vec::new());
         };
