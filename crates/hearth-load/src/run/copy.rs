@@ -59,6 +59,8 @@ pub(super) struct Copy<'a> {
     pub(super) usages: BTreeMap<usize, Usage>,
     /// When it was stopped, from time 0, if that was before its end.
     pub(super) stopped: Option<Micros>,
+    /// Whether it has nothing to play or to judge, since it could not be loaded.
+    pub(super) is_retired: bool,
     /// What kept it from its end.
     pub(super) failures: Vec<String>,
     /// How many submissions had no verdict by the end of the settling.
@@ -104,6 +106,7 @@ impl<'a> Copy<'a> {
             step: "",
             spoke: clock.now(),
             stopped: None,
+            is_retired: false,
             failures: Vec::new(),
             overdue: 0,
             texts_owed: 0,
@@ -144,6 +147,7 @@ impl<'a> Copy<'a> {
             })?;
             self.set_up("appoint moderators", World::appointments)?;
             self.step = "load the history";
+            eprintln!("the groups are furnished");
             (0..self.workload.history.len()).try_for_each(|place| self.load_history(place))?;
             self.history_sent = self.world.take_untimed();
         }
@@ -298,6 +302,9 @@ impl<'a> Copy<'a> {
     /// It settles no earlier than `quiet`, when the last fault ends. If the run is given up or a
     /// worker fails, it collects what the other workers have.
     pub(super) fn play(&mut self, zero: Micros, quiet: Micros, stops_others: bool) {
+        if self.is_retired {
+            return;
+        }
         self.zero = zero;
         let Err(error) = self.offer(quiet) else {
             return;
@@ -366,6 +373,12 @@ impl<'a> Copy<'a> {
     /// Whether edits may have been under way at its end.
     pub(super) fn is_unsettled(&self) -> bool {
         self.overdue > 0 || self.stopped.is_some()
+    }
+
+    /// Takes a copy that could not be loaded out of the run.
+    pub(super) fn retire(&mut self) {
+        (self.is_retired, self.stopped) = (true, Some(0));
+        self.dismiss();
     }
 
     pub(super) fn dismiss(&mut self) {

@@ -236,7 +236,7 @@ fn choose(cluster: &mut dyn Stage, who: Who, group: GroupId, zones: u32) -> Resu
             let busiest = relays.max_by_key(|&(_, sockets)| sockets);
             return Ok(vec![busiest.context("there is no relay")?.0]);
         }
-        Who::Part(part) if part != Part::All => part,
+        Who::Part(part) if !matches!(part, Part::All | Part::Relays) => part,
         _ => {
             let places = who.fixed_places(nodes, relays, zones);
             let places = places.filter(|all| all.iter().all(|&it| it < nodes + relays));

@@ -96,6 +96,12 @@ impl Run<'_> {
         (self.report.work, self.report.work_by_second) = (Work::total(&seconds), seconds);
         let failure = failure.map(|error| format!("not every second was written: {error}"));
         self.report.incomplete.extend(failure);
+        if copies[0].is_retired {
+            self.shorten_seconds();
+            played.faults.note_recoveries(&mut self.report);
+            self.check_texts(&copies[0], played)?;
+            return Ok(Scoreboard::new(&self.workload));
+        }
         let board = self.measure(copies, played);
         self.count(copies);
         self.shorten_seconds();

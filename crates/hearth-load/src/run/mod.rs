@@ -101,8 +101,16 @@ pub fn run(options: &Options, abandoned: &AtomicBool) -> Result<Report> {
             eprintln!("loading did not finish: {error:#}");
             run.report.loading_s = began.elapsed().as_secs_f64();
             (run.report.incomplete).add(format!("loading did not finish: {error:#}"));
-            run.note_processes(&[], &copies);
-            return Ok(run.report);
+            // The other copies need the first one's stewards and faults.
+            let is_needed = run.stewards.is_some() && options.outside.copy.is_some();
+            let groups = copies[0].world.group_ids();
+            let Some(groups) = groups.filter(|_| is_needed && !abandoned.load(Ordering::Relaxed))
+            else {
+                run.note_processes(&[], &copies);
+                return Ok(run.report);
+            };
+            copies[0].retire();
+            groups
         }
     };
     // What loading left unwritten must not slow the nodes' syncs in the first seconds. A run that
@@ -474,8 +482,13 @@ impl<'a> Run<'a> {
             cause.get_or_init(|| why);
             abandoned.store(true, Ordering::Relaxed);
         };
+        let is_alone = copies.len() == 1;
+        let fail = |error: &anyhow::Error| match is_alone {
+            true => drop(cause.set(format!("{error:#}"))),
+            false => give_up(format!("{error:#}")),
+        };
         let results: Vec<Result<T>> = thread::scope(|scope| {
-            let work = |copy| work(copy).inspect_err(|error| give_up(format!("{error:#}")));
+            let work = |copy| work(copy).inspect_err(fail);
             let threads: Vec<_> = copies
                 .iter_mut()
                 .map(|copy| scope.spawn(move || work(copy)))

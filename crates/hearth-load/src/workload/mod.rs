@@ -313,7 +313,7 @@ pub enum FaultKind {
 #[serde(
     untagged,
     deny_unknown_fields,
-    expecting = r#"expected "leader", "follower", "majority", "zone", "all", "relay", a number, { zone = N } or { relay = N }"#
+    expecting = r#"expected "leader", "follower", "majority", "zone", "all", "relay", "relays", a number, { zone = N } or { relay = N }"#
 )]
 pub enum Who {
     /// Nodes named by their part in a group.
@@ -350,6 +350,7 @@ impl Who {
                 of_zone(zone, nodes).chain(relays).collect()
             }
             Self::Part(Part::All) => (0..nodes).collect(),
+            Self::Part(Part::Relays) => (nodes..nodes + relays).collect(),
             Self::Part(_) => return None,
         })
     }
@@ -358,7 +359,7 @@ impl Who {
     pub(crate) fn may_be_relay(self) -> bool {
         matches!(
             self,
-            Self::Part(Part::Relay) | Self::Relay { .. } | Self::Zone { .. }
+            Self::Part(Part::Relay | Part::Relays) | Self::Relay { .. } | Self::Zone { .. }
         )
     }
 }

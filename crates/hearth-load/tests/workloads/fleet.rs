@@ -279,14 +279,24 @@ fn a_copy_does_without_a_machine_that_never_comes() {
 
 #[test]
 fn the_first_copy_goes_on_serving_the_others_when_it_loses_a_machine() {
+    lose_a_machine_of_the_first_copy("SIGUSR1");
+}
+
+#[test]
+fn and_also_when_it_loses_one_while_it_loads() {
+    lose_a_machine_of_the_first_copy("the groups are furnished");
+}
+
+fn lose_a_machine_of_the_first_copy(after_words: &str) {
     let bench = Bench::new();
     let roles = ["node", "node", "node", "load", "load", "load", "load"];
     let _claim = write_machines(&bench, &roles);
     let fault = "[[fault]]\nat_s = 2\nfor_s = 0.5\nkind = \"kill\"\nwho = 2\n";
+    let workload = steady(fault) + "[[history]]\ncount = 2000\nmix = { post = 1 }\n";
     // No fault is of this kind, so it only holds time 0 back.
     let options = "--scale --outside power";
-    let mut players = Players::start(&bench, &steady(fault), options, &[1, 2, 3, 4, 5, 6, 7]);
-    players.await_words(4, "SIGUSR1");
+    let mut players = Players::start(&bench, &workload, options, &[1, 2, 3, 4, 5, 6, 7]);
+    players.await_words(4, after_words);
     players.kill(5);
     players.signal(4, Signal::USR1);
     assert_eq!(players.gather(), "INCOMPLETE: 0 of 2 reports passed");
