@@ -29,6 +29,8 @@ const READING: Duration = Duration::from_millis(4);
 const AGEING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(30));
 /// By then it is this many times as large.
 const AGED_SHARES: f64 = 4.5;
+/// That growth is taken back, more and more, while live edits are between this late and that. Their own queue is then growing.
+const OVERWHELMED: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(900));
 /// Backlog that has had all it asked for during this long is no longer held back.
 const RELIEF: Duration = Duration::from_secs(2);
 /// The time between two views or greetings that counts as all that the network has room for.
@@ -181,8 +183,11 @@ impl Scheduler {
     /// on a node whose live edits are always late it would take many minutes.
     pub fn ageing(&self) -> f64 {
         let held = (self.held_back).map_or(Duration::ZERO, |(first, last)| last - first);
-        let part = (held.saturating_sub(AGEING.0)).div_duration_f64(AGEING.1 - AGEING.0);
-        1.0 + (AGED_SHARES - 1.0) * part.min(1.0)
+        let part = |it: Duration, (from, to): (Duration, Duration)| {
+            it.saturating_sub(from).div_duration_f64(to - from).min(1.0)
+        };
+        let taken_back = part(self.signs.lateness(self.filled.0), OVERWHELMED);
+        1.0 + (AGED_SHARES - 1.0) * part(held, AGEING) * (1.0 - taken_back)
     }
 }
 

@@ -114,6 +114,20 @@ fn the_least_share_of_backlog_grows_while_a_storm_lasts_and_is_as_before_for_the
 }
 
 #[test]
+fn that_growth_is_taken_back_for_as_long_as_live_edits_wait_for_seconds() {
+    let (mut node, least) = (
+        Node::new(CORES as f64, 100 * MS),
+        Class::Backlog.terms().least,
+    );
+    node.part(40, edits(Grant::All, 25));
+    for (late_ms, shares) in [(3_000, 1.0), (100, AGED_SHARES)] {
+        node.late = late_ms * MS;
+        node.part(2, edits(Grant::All, 25));
+        assert_near(node.part(5, edits(Grant::All, 25)), shares * least);
+    }
+}
+
+#[test]
 fn upkeep_keeps_to_its_least_share_while_backlog_waits_and_pays_for_a_long_piece() {
     let upkeep = |it: &mut Scheduler| {
         it.charge_edits(1_000);

@@ -45,6 +45,8 @@ const LIVE_SPELL: Duration = Duration::from_millis(500);
 /// The same two for a shard whose live edits come all the time.
 const HOT_SHARD_EDITS: usize = 128;
 const HOT_SPELL: Duration = Duration::from_millis(20);
+/// A live run that was kept longer than this before it was proposed has waited for room, and so is late too.
+const GATE_WAIT: Duration = Duration::from_millis(50);
 const NO_MAJORITY_DELAY_MS: u32 = 100;
 const BUSY_DELAY_MS: u32 = 1000;
 const DISK_FULL_DELAY_MS: u32 = 2000;
@@ -274,7 +276,8 @@ impl<'a> Forwarder<'a> {
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
                 self.window.note_answer(Delay { late, trip, queued }, now);
                 if tempo == Tempo::Live {
-                    self.note_late(late);
+                    let waited = (batch.tickets.first()).map(|it| batch.made - it.arrived);
+                    self.note_late(late + waited.unwrap_or_default().saturating_sub(GATE_WAIT));
                     self.undecided.note_decided();
                 }
                 let mut answers = answers.into_iter();
