@@ -105,3 +105,9 @@ Its threads waited for a core about four times as long as they ran. That node wa
 Most of those follow connected servers, and not edits. Live edits are then late whatever backlog does, so we think that backlog got only its least share. Relays had 0.6 to 1.0 cores idle, and spent about 0.7 on their tunnels.
 
 So the next step is on the nodes' sockets: reports of audiences, guests and holds should travel in one message for each relay and beat, and pings and probes should not reach a node for each server.
+
+## The questions for nodes that follow edits
+
+Relays now keep most of a crowd's routine calls from the nodes, and backlog keeps a least window on a late host. One machine holds only half of the network, so this takes the same 23 machines, and one more for the tool's planner.
+
+1. Does every edit of the whole network now get its verdict, and does every view settle? What is full first?
