@@ -20,6 +20,7 @@ use crate::lookout::Lookout;
 use crate::node::{Dialer, Node, Observer, Opened, Threads};
 use crate::ops::admin::{Admin, AdminListener, Tally, page, seals, serving};
 use crate::ops::cluster::{Guide, Steward};
+use crate::ops::upgrading::{self, Program};
 use crate::pass::Passes;
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Replicas, Source};
@@ -120,7 +121,7 @@ struct Running {
 }
 
 impl Running {
-    fn start(config: &Config) -> Result<Self> {
+    fn start(config: &Config, program: Option<Arc<Program>>) -> Result<Self> {
         config.check()?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.on_thread_start(|| Priority::Working.take());
@@ -146,6 +147,7 @@ impl Running {
         let lookout = Lookout::start(&node, workers);
         crate::ops::moved::listen(&node);
         crate::ops::going_on::listen(&node);
+        upgrading::listen(&node, program);
         crate::ops::admin::set_aside::listen(&node);
         crate::node::signing::start(&node);
         crate::node::orders::start(&node);
@@ -262,10 +264,15 @@ impl Server {
     /// Recovers the data folder and starts listening. The node is ready a little later, once it has
     /// found its peers.
     pub fn start(config: Config) -> Result<Self> {
+        Self::start_in(config, None)
+    }
+
+    /// The same for a node that can be upgraded, if it has its `program` to itself.
+    pub(crate) fn start_in(config: Config, program: Option<Arc<Program>>) -> Result<Self> {
         let (stop, mut stop_asked) = oneshot::channel();
         let (is_serving, serving) = watch::channel(());
         let (report, reports) = mpsc::channel();
-        let run = move || match Running::start(&config) {
+        let run = move || match Running::start(&config, program) {
             Err(error) => drop(report.send(Err(error))),
             Ok(running) => {
                 report.send(Ok(())).ok();
@@ -290,8 +297,13 @@ impl Server {
 
     /// Hands the node's shards over to others, and stops it.
     pub fn stop(mut self) -> Result<()> {
+        self.stop_serving(true)
+    }
+
+    /// This does not wait for the node's threads to end.
+    pub(crate) fn stop_serving(&mut self, hands_over: bool) -> Result<()> {
         if let Some(stop) = self.stop.take() {
-            stop.send(true).ok();
+            stop.send(hands_over).ok();
         }
         self.next_report()
     }

@@ -15,6 +15,7 @@ mod orders;
 pub(crate) mod recovery;
 mod removals;
 mod replaced;
+pub(crate) mod upgrading;
 
 /// Nodes or shards, as the operator is told them.
 fn list(items: impl IntoIterator<Item: ToString>) -> String {

@@ -86,6 +86,7 @@ mod thin_lines;
 mod thrift;
 mod tokens;
 mod undone;
+mod upgrade_command;
 mod upgrading;
 mod whole_reads;
 mod withdrawals;

@@ -39,7 +39,7 @@ use crate::bodies::Bodies;
 use crate::feed::Feeds;
 use crate::node::{Node, Status};
 use crate::ops::cluster::{self, Steward};
-use crate::ops::{backup, going_on};
+use crate::ops::{backup, going_on, upgrading};
 
 /// What the handlers work on.
 #[derive(Clone)]
@@ -94,6 +94,8 @@ impl AdminListener {
             .route("/found", post(crate::ops::founding::found))
             .route("/moved", post(crate::ops::moved::spread))
             .route("/go-on", get(going_on::waits).post(going_on::spread))
+            .route("/upgrade/survey", post(upgrading::survey))
+            .route("/upgrade/restart", post(upgrading::begin))
             .route("/give-up", post(giving_up::give_up))
             .route("/set-aside", post(set_aside::survey))
             .route("/blank", get(blank::blank))

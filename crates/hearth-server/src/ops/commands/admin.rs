@@ -49,6 +49,8 @@ pub(crate) enum Command {
     Moved(AdminArgs),
     /// Lets nodes that have rebooted vote, without waiting for those that are away. It first says what may be lost.
     GoOn(crate::ops::going_on::GoOnArgs),
+    /// Restarts all nodes together with the programs that are installed, once each has checked its own.
+    Upgrade(crate::ops::upgrading::UpgradeArgs),
     /// Lets foundings and backups go on without shards of which no copy is left.
     GiveUp(crate::ops::admin::giving_up::GiveUpArgs),
     /// Lists the damaged or outdated copies that the nodes have set aside, or frees their space.
@@ -137,6 +139,7 @@ impl Command {
                 .with_context(|| format!("cannot restore {}", file.display()))
             }),
             Self::Recover(args) => args.run(),
+            Self::Upgrade(args) => args.run(),
             Self::Found(node) => crate::ops::founding::run(&node),
             Self::Moved(node) => crate::ops::moved::run(&node),
             Self::GoOn(args) => args.run(),

@@ -6,6 +6,7 @@ mod overrides;
 mod relay;
 
 use std::path::{Path, PathBuf, absolute};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
@@ -20,6 +21,7 @@ use crate::node::upgrade;
 use crate::ops::cluster::{Addresses, Layout};
 use crate::ops::commands::overrides::Overrides;
 use crate::ops::drafting;
+use crate::ops::upgrading::{Program, Release};
 use crate::{Config, Server, Tls};
 
 /// How clients' connections are secured.
@@ -74,6 +76,9 @@ pub struct ServerArgs {
     /// It fails if the node would have to wait for others to be upgraded.
     #[arg(long)]
     check: bool,
+    /// Checks the same while the node runs, and prints this program's release. `hearth cluster upgrade` uses it.
+    #[arg(long, hide = true)]
+    check_upgrade: bool,
     #[command(flatten)]
     overrides: Overrides,
 }
@@ -85,12 +90,16 @@ impl ServerArgs {
         let config = self.overrides.apply(Config::load(&self.config)?)?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime = runtime.enable_all().build()?;
-        if self.check {
+        if self.check || self.check_upgrade {
             config.check()?;
             config.tls.as_ref().map(sound_certificate).transpose()?;
             Credentials::load(&config.credentials)?;
-            runtime.block_on(upgrade::check(&config))?;
-            print!("{}", toml::to_string_pretty(&config)?);
+            if self.check_upgrade {
+                println!("{}", serde_json::to_string(&Release::own())?);
+            } else {
+                runtime.block_on(upgrade::check(&config))?;
+                print!("{}", toml::to_string_pretty(&config)?);
+            }
             return super::output::finish();
         }
         runtime.block_on(async {
@@ -101,11 +110,17 @@ impl ServerArgs {
                 _ = interrupt.recv() => return Ok(()),
                 safe = upgrade::until_safe(&config) => safe?,
             }
-            let server = Server::start(config)?;
+            let program = Arc::new(Program::own());
+            let mut server = Server::start_in(config, Some(program.clone()))?;
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
                 () = server.failed() => {}
+                () = program.restart.notified() => {
+                    // Every node goes at once, so there is nobody to hand over to.
+                    server.stop_serving(false)?;
+                    return Err(program.execute());
+                }
             }
             server.stop()
         })
