@@ -127,6 +127,12 @@ impl Client {
         self.session.link.is_patient(socket)
     }
 
+    /// Whether this socket is being dialled only to see if it is [reached](Client::reached), and will then be closed.
+    /// A driver that sends nothing on it spares the server a handshake.
+    pub fn is_knock(&self, socket: Socket) -> bool {
+        self.session.link.is_knock(socket)
+    }
+
     /// Whether this socket is being dialled to get away from the server in use. If its address is a
     /// name for several, a driver should not always try those in the same order.
     pub fn seeks_another(&self, socket: Socket) -> bool {

@@ -17,6 +17,11 @@ const WAITED_PART: u64 = 16;
 /// The least time for which an attempt that was given up keeps its server from being dialled again.
 const GIVEN_UP_MS: u64 = 2_000;
 
+/// How long a server that is `round_trip_ms` away may take to be reached promptly.
+pub(super) fn prompt_ms(round_trip_ms: u64) -> u64 {
+    2 * round_trip_ms + PROMPT_MS
+}
+
 pub(super) struct Attempt {
     pub(super) socket: Socket,
     pub(super) server: usize,
@@ -52,7 +57,7 @@ impl Attempt {
 
     /// Makes it a rival to a server that is `round_trip_ms` away, and has kept the client for `waited_ms`.
     pub(super) fn rival(&mut self, round_trip_ms: u64, waited_ms: u64) {
-        let span_ms = 2 * round_trip_ms + PROMPT_MS + waited_ms / WAITED_PART;
+        let span_ms = prompt_ms(round_trip_ms) + waited_ms / WAITED_PART;
         self.prompt_ms = Some(self.began_ms + span_ms);
     }
 

@@ -12,7 +12,8 @@
 //! later, and the rest of the client waits longer too.
 //!
 //! A busy machine still accepts a connection, and a dead one does not. So an attempt that has
-//! *reached* its server is given much longer than one that has not.
+//! *reached* its server is given much longer than one that has not. A lost zone leaves up to half of
+//! the servers out of reach, so that many are [swept](Link::hedge_ms) quickly, however troubled the client is.
 //!
 //! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
 //! It does the same when the server says that it [cannot serve](escape) some group. If a relay
@@ -22,6 +23,7 @@
 mod attempt;
 mod current;
 mod escape;
+mod knock;
 mod scouting;
 
 use std::collections::VecDeque;
@@ -30,7 +32,7 @@ use hearth_core::backoff::{Backoff, RetryBudget};
 use hearth_core::wire::{Beat, ClientMessage, Lagging};
 use rand::{Rng, rngs::SmallRng, seq::IteratorRandom};
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, prompt_ms};
 pub(crate) use self::current::Owed;
 use self::current::{Current, crowding_ms};
 use self::escape::Escape;
@@ -42,7 +44,11 @@ use crate::count;
 /// twice for each other open attempt, since it is then likelier that the network is full than that
 /// all those servers are down.
 const HEDGE: Backoff = Backoff::new(250, 8_000);
-/// The same, once it has reached its server.
+/// The same for each attempt of a sweep but the first.
+const SWEEP_MS: u64 = 100;
+/// Once this many attempts are open, one that has not reached its server makes room for the next.
+const OPEN_ATTEMPTS: usize = 5;
+/// How long an attempt runs alone once it has reached its server.
 const HEDGE_REACHED: Backoff = Backoff::new(700, 8_000);
 /// The least of that, if another server has just fallen silent or failed. An overload is then likelier than a second fault.
 const HEDGE_AFTER_TROUBLE: Backoff = Backoff::new(2_000, 8_000);
@@ -120,6 +126,10 @@ pub(crate) struct Link {
     stalls: u32,
     /// Attempts that were slow to reach their servers, since anything was last done.
     slow_dials: u32,
+    /// Attempts that have begun since one last reached its server.
+    unreached: u32,
+    /// The socket of the [knock] that is open.
+    knock: Option<Socket>,
     /// When the last attempt began.
     dialled_ms: u64,
     pub(crate) budget: RetryBudget,
@@ -151,6 +161,8 @@ impl Link {
             moves: 0,
             stalls: 0,
             slow_dials: 0,
+            unreached: 0,
+            knock: None,
             dialled_ms: 0,
             budget: RetryBudget::new(CALM_MS),
             is_awaited: false,
@@ -332,7 +344,7 @@ impl Link {
             self.next_server = server;
         }
         (self.wanted, self.next_dial_ms, self.patient_ms) = (false, 0, 0);
-        (self.failures, self.moves, self.slow_dials) = (0, 0, 0);
+        (self.failures, self.moves, self.slow_dials, self.unreached) = (0, 0, 0, 0);
     }
 
     /// Whether a server may put off this attempt.
@@ -344,6 +356,11 @@ impl Link {
     pub(crate) fn put_off_until_ms(&self) -> Option<u64> {
         let patient = self.attempts.iter().filter(|it| it.is_patient);
         Some(patient.filter_map(|it| it.reached_ms).min()? + PUT_OFF_MS)
+    }
+
+    /// Whether this socket is only to find out if its server's machine is there.
+    pub(crate) fn is_knock(&self, socket: Socket) -> bool {
+        self.knock == Some(socket)
     }
 
     /// Whether an attempt is open that has reached its server.
@@ -369,13 +386,16 @@ impl Link {
 
     /// A server's machine has accepted an attempt's connection.
     pub(crate) fn reached(&mut self, now_ms: u64, socket: Socket) {
+        if self.is_knock(socket) {
+            self.current.iter_mut().for_each(|it| it.knocks.end());
+        }
         if let Some(scouting) = self.scouting_by(socket) {
             scouting.reached(now_ms);
         }
         let doublings = self.hedge_doublings();
         let is_it = |it: &&mut Attempt| it.socket == socket && !it.is_given_up;
         if let Some(attempt) = self.attempts.iter_mut().find(is_it) {
-            attempt.reached_ms = Some(now_ms);
+            (attempt.reached_ms, self.unreached) = (Some(now_ms), 0);
             let hedge = match attempt.is_patient && !self.is_awaited {
                 true => HEDGE_PATIENT,
                 false => HEDGE_REACHED,
@@ -437,13 +457,15 @@ impl Link {
                 let is_stall = old.owed == Owed::Progress && !old.is_pinged;
                 self.stalls = if is_stall { self.stalls + 1 } else { 0 };
                 // Nothing shows whether a server that was left in silence was only slow.
-                if self.stalls > FREE_STALLS || old.owed != Owed::Majority && old.is_pinged {
+                let is_gone = old.knocks.gone_ms().is_some_and(|it| it <= now_ms);
+                let is_unexplained = old.owed != Owed::Majority && old.is_pinged && !is_gone;
+                if self.stalls > FREE_STALLS || is_unexplained {
                     self.budget.spend(now_ms);
                 }
             }
         }
         (self.next_server, self.next_dial_ms) = (attempt.server + self.stride, now_ms);
-        self.current = Some(Current::new(now_ms, &attempt));
+        (self.current, self.unreached) = (Some(Current::new(now_ms, &attempt)), 0);
         Some(attempt.server)
     }
 
@@ -497,7 +519,7 @@ impl Link {
     pub(crate) fn progressed(&mut self, now_ms: u64) {
         if let Some(current) = &mut self.current {
             self.budget.answered(now_ms, current.progressed(now_ms));
-            self.slow_dials = 0;
+            (self.slow_dials, self.unreached) = (0, 0);
             self.forgive_moves(now_ms);
         }
     }
@@ -589,6 +611,7 @@ impl Link {
             let (socket, message) = (current.socket, ClientMessage::Ping(Beat { token }));
             self.outputs.push_back(Output::Send { socket, message });
         }
+        self.knock_if_due(now_ms);
         let was_awaited = std::mem::replace(&mut self.is_awaited, is_awaited);
         if now_ms < self.suspect_ms() {
             return self.call_off_alarm(now_ms);
@@ -604,6 +627,7 @@ impl Link {
             && let Some(server) = self.candidate()
         {
             self.count_dial();
+            self.make_room_for_attempt();
             self.dialled_ms = now_ms;
             let mut attempt = self.dial(now_ms, server);
             if let Some((round_trip_ms, since_ms)) = self.standby() {
@@ -619,7 +643,50 @@ impl Link {
                 true => rng.random_range(0..self.servers),
                 false => server + self.stride,
             };
-            self.next_dial_ms = now_ms + HEDGE.ms(self.hedge_doublings());
+            self.unreached = self.unreached.saturating_add(1);
+            self.next_dial_ms = now_ms + self.hedge_ms();
+        }
+    }
+
+    /// Closes a knock that has ended, and begins one that is due. A server that is suspect anyway needs none.
+    fn knock_if_due(&mut self, now_ms: u64) {
+        let open = (self.current.as_ref()).and_then(|it| it.knocks.socket(now_ms));
+        if let Some(socket) = self.knock.take_if(|it| Some(*it) != open) {
+            self.outputs.push_back(Output::Close { socket });
+        }
+        if let Some((_, round_trip_ms)) = self.knock_due().filter(|it| it.0 <= now_ms)
+            && let Some(server) = self.server()
+        {
+            count!("knocks");
+            let socket = self.dial(now_ms, server).socket;
+            self.knock = Some(socket);
+            (self.current.iter_mut()).for_each(|it| it.knocks.begin(now_ms, socket, round_trip_ms));
+        }
+    }
+
+    fn knock_due(&self) -> Option<(u64, u64)> {
+        let due = self.current.as_ref()?.knock_due();
+        due.filter(|(at_ms, round_trip_ms)| at_ms + prompt_ms(*round_trip_ms) < self.suspect_ms())
+    }
+
+    /// How long the attempt that has just begun runs alone, unless it reaches its server.
+    fn hedge_ms(&self) -> u64 {
+        let could_be_a_zone = self.unreached <= (self.servers as u32 / 2).min(SLOW_DIALS.1);
+        match self.unreached {
+            _ if !could_be_a_zone => HEDGE.ms(self.hedge_doublings()),
+            1 => HEDGE.first_ms,
+            _ => SWEEP_MS,
+        }
+    }
+
+    /// The oldest attempt stays, in case the line is only long.
+    fn make_room_for_attempt(&mut self) {
+        if self.attempts.len() >= OPEN_ATTEMPTS
+            && let Some(place) = (self.attempts.iter().skip(1)).position(|it| !it.has_reached())
+        {
+            let dropped = self.attempts.remove(1 + place);
+            let socket = Some(dropped.socket).filter(|_| !dropped.is_given_up);
+            (self.outputs).extend(socket.map(|socket| Output::Close { socket }));
         }
     }
 
@@ -677,7 +744,8 @@ impl Link {
         let give_up_ms = self.attempts.iter().map(next_ms).min();
         let ping_ms = self.current.as_ref().and_then(Current::ping_due_ms);
         let scout_ms = (self.scouting.as_ref()).map(|it| it.due_ms(self.late_until_ms()));
-        let all = [dial_ms, give_up_ms, ping_ms, scout_ms]
+        let knock_ms = self.knock_due().map(|(at_ms, _)| at_ms);
+        let all = [dial_ms, give_up_ms, ping_ms, scout_ms, knock_ms]
             .into_iter()
             .flatten();
         all.filter(|&at_ms| at_ms < u64::MAX).min()
@@ -795,6 +863,77 @@ mod tests {
             dialled.take_while(|server| zone.contains(server)).count()
         };
         assert!((0..100).map(dials_in_zone).sum::<usize>() < 200);
+    }
+
+    /// A link with as much patience as trouble can give it, whose server has said that the host is late.
+    fn troubled(servers: usize, seed: u64) -> (Link, SmallRng) {
+        let (mut link, mut rng) = in_order(servers, seed);
+        link.start();
+        link.watch(0, Owed::Nothing, true, &mut rng);
+        link.reached(40, Socket(1));
+        link.greeted(80, Socket(1));
+        for now_ms in 100..TROUBLED_MS {
+            link.watch(now_ms, Owed::Progress, true, &mut rng);
+            link.heard(now_ms);
+            link.late(now_ms);
+            link.was_busy(now_ms);
+        }
+        link.progressed(TROUBLED_MS);
+        link.outputs.clear();
+        (link, rng)
+    }
+
+    const TROUBLED_MS: u64 = 10_000;
+
+    /// How long a troubled client with a live edit takes to move, if its own server falls silent, and only the
+    /// machines that are `there` accept connections. Also gives how often it knocked.
+    fn move_ms(servers: usize, seed: u64, there: impl Fn(usize) -> bool) -> (u64, usize) {
+        let ((mut link, mut rng), mut knocks) = (troubled(servers, seed), 0);
+        let has_moved = |waited_ms: &u64| {
+            let now_ms = TROUBLED_MS + waited_ms;
+            link.watch(now_ms, Owed::Progress, true, &mut rng);
+            while let Some(output) = link.poll_output() {
+                if let Output::Dial { socket, server } = output {
+                    knocks += usize::from(link.is_knock(socket));
+                    if there(server) {
+                        link.reached(now_ms, socket);
+                    }
+                    if there(server) && server != 0 {
+                        link.greeted(now_ms, socket);
+                    }
+                }
+            }
+            link.server() != Some(0)
+        };
+        ((0..).step_by(10).find(has_moved).unwrap(), knocks)
+    }
+
+    #[test]
+    fn a_troubled_client_leaves_a_lost_zone_within_two_seconds() {
+        for (servers, seed) in [3, 12, 30].into_iter().flat_map(|it| (0..40).map(move |n| (it, n))) {
+            let (waited_ms, _) = move_ms(servers, seed, |server| server % 3 != 0);
+            assert!(waited_ms < 1_800, "{servers}, seed {seed}: {waited_ms}");
+        }
+    }
+
+    #[test]
+    fn a_troubled_client_stays_patient_with_a_machine_that_answers_its_few_knocks() {
+        let (waited_ms, knocks) = move_ms(12, 1, |_| true);
+        assert!(waited_ms > 10_000 && knocks < 8, "{waited_ms}, {knocks}");
+    }
+
+    #[test]
+    fn a_first_dial_finds_a_way_past_a_lost_zone_within_a_second() {
+        for seed in 0..2_000 {
+            let (mut link, mut rng) = in_order(12, seed);
+            link.start();
+            let is_found = (0..1_000).step_by(50).any(|now_ms| {
+                link.watch(now_ms, Owed::Nothing, true, &mut rng);
+                std::iter::from_fn(|| link.poll_output())
+                    .any(|it| matches!(it, Output::Dial { server, .. } if server % 3 != 0))
+            });
+            assert!(is_found, "seed {seed}");
+        }
     }
 
     #[test]

@@ -194,6 +194,7 @@ impl Connection {
         let dialling = Arc::new(Dialling {
             is_patient: self.client.is_patient(socket),
             is_shuffled: self.client.seeks_another(socket),
+            is_knock: self.client.is_knock(socket),
             has_reached: false.into(),
         });
         let (network, how) = (self.network.clone(), dialling.clone());

@@ -80,6 +80,8 @@ pub(super) struct Dialling {
     pub(super) is_patient: bool,
     /// Whether a name's addresses are tried in any order.
     pub(super) is_shuffled: bool,
+    /// Whether it goes no further than to reach the server.
+    pub(super) is_knock: bool,
     /// Whether the server's machine has accepted the connection.
     pub(super) has_reached: AtomicBool,
 }
@@ -228,6 +230,9 @@ impl Network {
         let ear = Ear::default();
         let heard = ear.on(self.dialer.dial(&place).await?);
         how.has_reached.store(true, Relaxed);
+        if how.is_knock {
+            return std::future::pending().await;
+        }
         let (mut sessions, mut is_direct) = (None, false);
         let stream: Box<dyn Stream> = if address.tls {
             let name = ServerName::try_from(address.host.clone()).map_err(io::Error::other)?;

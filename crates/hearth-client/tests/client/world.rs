@@ -347,6 +347,11 @@ impl World {
     fn exchange(&mut self) {
         while let Some(output) = self.client.poll_output(true) {
             match output {
+                Output::Dial { socket, server } if self.client.is_knock(socket) => {
+                    if self.health[server] != Health::Dead {
+                        self.client.reached(socket);
+                    }
+                }
                 Output::Dial { socket, server } => {
                     let server = if self.is_balanced {
                         self.dials % 3

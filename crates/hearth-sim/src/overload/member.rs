@@ -205,7 +205,8 @@ impl Member {
                 self.sockets.insert(socket, server);
                 network.send(now_ms, (self.place, socket), Packet::Reached);
                 let is_patient = self.client.is_patient(socket);
-                (socket, Some(Packet::Dial(server, is_patient)))
+                let dial = Packet::Dial(server, is_patient);
+                (socket, (!self.client.is_knock(socket)).then_some(dial))
             }
             Output::Send { socket, message } => {
                 let node = self.sockets.get(&socket);

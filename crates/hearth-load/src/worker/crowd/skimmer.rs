@@ -213,6 +213,10 @@ impl Skimmer {
             return false;
         };
         let ((socket, address, _), mut crowd) = (self.dials.remove(place), self.crowd.borrow_mut());
+        if stream.is_ok() && self.client.is_knock(socket) {
+            self.client.reached(socket);
+            return true;
+        }
         let (tls, inbox, upward) = (
             crowd.tls.clone(),
             Rc::clone(&self.inbox),
