@@ -6,6 +6,7 @@
 //! They begin only once a gap passes a margin, so small changes of load cause none.
 //!
 //! Evening out goes by minutes of load. But when *hot* shards meet on a node, the smaller leaves within seconds.
+//! Leads go by what they cost on each node, so a [slow](super::slowness) one has few, and no hot one that another could take.
 //!
 //! A working replica that is moved away stays on as a *lender*, with no vote, until the others have
 //! copied its cached bodies. One that may have the only cache stays even while it is away.
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
 
-use super::{Catalog, Change, Duty, NEIGHBOURS, NodeId, Placement};
+use super::{Catalog, Change, Duty, NEIGHBOURS, NodeId, Placement, USUAL_PERCENT};
 
 /// The most shards that a node is copying at once.
 const ARRIVALS: usize = 4;
@@ -29,6 +30,8 @@ const IDLE_WEIGHT: u64 = 1_000;
 const FULL_LOAD: u64 = 2_000;
 /// A shard with this many live edits a second is hot.
 const HOT: u64 = 500;
+/// To hold a shard costs about this many times less than to lead it costs on top.
+const LEAD_COST: u64 = 3;
 /// The margin is the mean share divided by this.
 const MARGIN_DIVISOR: u64 = 10;
 
@@ -110,6 +113,7 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
         while board.even_replicas().is_some() {}
         let is_still = |shard: &ShardId| board.is_settled(*shard) || !board.is_whole(*shard);
         if board.moves.is_empty() && outlook.shards.keys().all(is_still) {
+            while board.moves.len() < LEADS && board.pass_hot_lead().is_some() {}
             while board.moves.len() < LEADS && board.even_leaders().is_some() {}
         }
     }
@@ -179,6 +183,7 @@ struct Share {
     held: u64,
     led: u64,
     heat: u64,
+    led_heat: u64,
     arrivals: usize,
 }
 
@@ -236,6 +241,7 @@ impl<'a> Board<'a> {
             share.heat = share.heat.saturating_add_signed(heat);
             if *node == nodes[0] {
                 share.led = share.led.saturating_add_signed(weight);
+                share.led_heat = share.led_heat.saturating_add_signed(heat);
             }
             if progress.is_some_and(|it| !it.voters.contains(node)) {
                 share.arrivals = share.arrivals.saturating_add_signed(sign as isize);
@@ -256,6 +262,7 @@ impl<'a> Board<'a> {
         // The order is mixed, so that the shards of a dead leader do not all pass to one successor.
         let turn = usize::from(shard.0.wrapping_mul(40_503) >> 8) % (nodes.len() - 1).max(1);
         nodes[1..].rotate_left(turn);
+        nodes[1..].sort_by_key(|node| self.catalog.slowness(*node));
         self.count(shard, self.placed(shard), false);
         self.count(shard, &nodes, true);
         self.moves.insert(shard, nodes);
@@ -602,23 +609,56 @@ impl<'a> Board<'a> {
         (self.share(to).arrivals < ARRIVALS).then(|| self.place(shard, nodes))
     }
 
-    #[expect(
-        clippy::indexing_slicing,
-        reason = "a placement has a node, and each shard a weight"
-    )]
+    /// Each lead that could pass now: its shard and weight, the leader, and a node that could take it.
+    fn lead_passes(&self) -> impl Iterator<Item = (ShardId, u64, NodeId, NodeId)> {
+        self.movable().flat_map(move |(shard, weight, nodes)| {
+            let could_lead = move |to: &&NodeId| {
+                self.health(**to) == Health::Up
+                    && !(self.outlook).is_cut_off(**to, &self.fed(shard, nodes, &[]))
+            };
+            let takers = nodes.iter().skip(1).filter(could_lead);
+            takers.filter_map(move |to| Some((shard, weight, *nodes.first()?, *to)))
+        })
+    }
+
+    fn pass_lead(&mut self, shard: ShardId, to: NodeId) {
+        self.place(shard, [vec![to], without(self.placed(shard), to)].concat());
+    }
+
+    /// What a node's leads cost it, with whatever its replicas cost it beyond the usual.
+    fn burden(&self, node: NodeId) -> u64 {
+        let (Share { held, led, .. }, slowness) = (self.share(node), self.catalog.slowness(node));
+        (slowness * led + (slowness - USUAL_PERCENT) * held / LEAD_COST) / USUAL_PERCENT
+    }
+
+    /// What the live edits that a node leads would cost it, with so many `more` a second.
+    fn heat_burden(&self, node: NodeId, more: u64) -> u64 {
+        self.catalog.slowness(node) * (self.share(node).led_heat + more)
+    }
+
+    /// Passes the lead of a hot shard to a replica that will then have a quarter less to do than its leader had.
+    fn pass_hot_lead(&mut self) -> Option<()> {
+        let worthwhile = self.lead_passes().filter_map(|(shard, _, from, to)| {
+            let (heat, before) = (self.heat(shard), self.heat_burden(from, 0));
+            let after = self.heat_burden(to, heat);
+            (heat >= HOT && 4 * after <= 3 * before).then_some((Reverse(before), after, shard, to))
+        });
+        let (.., shard, to) = worthwhile.min()?;
+        self.pass_lead(shard, to);
+        Some(())
+    }
+
     fn even_leaders(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.led);
-        let all = self.movable();
-        let all = all.flat_map(|it| it.2.iter().map(move |to| (it, *to)));
-        let worthwhile =
-            all.filter_map(|((shard, weight, nodes), to)| {
-                let gain = gain(self.share(nodes[0]).led, self.share(to).led, weight, margin)?;
-                let followers = self.fed(shard, nodes, &[]);
-                (self.health(to) == Health::Up && !self.outlook.is_cut_off(to, &followers))
-                    .then_some((gain, Reverse(shard), to))
-            });
+        let worthwhile = self.lead_passes().filter_map(|(shard, weight, from, to)| {
+            let slowness = (self.catalog.slowness(from) + self.catalog.slowness(to)) / 2;
+            let (cost, heat) = (weight * slowness / USUAL_PERCENT, self.heat(shard));
+            let gain = gain(self.burden(from), self.burden(to), cost, margin)?;
+            (heat < HOT || self.heat_burden(to, heat) <= self.heat_burden(from, 0))
+                .then_some((gain, Reverse(shard), to))
+        });
         let (_, Reverse(shard), to) = worthwhile.max()?;
-        self.place(shard, [vec![to], without(self.placed(shard), to)].concat());
+        self.pass_lead(shard, to);
         Some(())
     }
 }

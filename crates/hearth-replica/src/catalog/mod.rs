@@ -12,6 +12,7 @@ mod orders;
 mod plan;
 mod resumption;
 mod roster;
+mod slowness;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ pub use plan::{DEFAULT_SHARDS, MAX_SHARDS, NEIGHBOURS, Plan, PlanError};
 pub use resumption::Resumption;
 pub use roster::{Amendment, Duty, MAX_NODES, NodeId, NodeInfo, Objection, Policy};
 use serde::{Deserialize, Serialize};
+pub use slowness::{Effort, Efforts, Samples, USUAL_PERCENT};
 
 /// How long a node may be away before others take its shards, unless the operator says otherwise.
 const REPLACE_AFTER_S: u32 = 600;
@@ -93,6 +95,8 @@ pub enum Change {
     FoundInCells(Plan, usize),
     /// The same as `Resume`, but all except these shards [keep their bodies](Catalog::keeps_bodies).
     ResumeSparing(Resumption, BTreeSet<ShardId>),
+    /// Sets a node's [slowness](Catalog::slowness).
+    Rate(NodeId, u64),
 }
 
 /// One node's copy of the catalog. It is empty until the node has heard of the cluster's founding.
@@ -129,6 +133,8 @@ pub struct Catalog {
     sparing: Option<(u64, BTreeMap<ShardId, u64>)>,
     /// The addresses that each node has left. Format 7 ends before it.
     former_addresses: BTreeMap<NodeId, Vec<String>>,
+    /// The slowness of each node that has ever been found slow.
+    slowness: BTreeMap<NodeId, u64>,
 }
 
 impl Catalog {
@@ -280,6 +286,7 @@ impl Catalog {
                 !self.is_regrouping && !self.groups.contains_key(group)
             }
             Change::TakeBack(shard) => self.given_up.contains(shard),
+            Change::Rate(node, percent) => self.could_rate(*node, *percent),
             Change::ClaimFolder(node, folder) => self.may_claim(*node, *folder),
             Change::AdoptFolder(node, folder) => self.may_adopt(*node, *folder),
             Change::Amend(revision, amendment) => {
@@ -323,6 +330,7 @@ impl Catalog {
             Change::AddGroup(group) => self.add_group(group, &[]),
             Change::AddGroupApartFrom(group, shunned) => self.add_group(group, &shunned),
             Change::TakeBack(shard) => drop(self.given_up.remove(&shard)),
+            Change::Rate(node, percent) => drop(self.slowness.insert(node, percent)),
             Change::ClaimFolder(node, folder) | Change::AdoptFolder(node, folder) => {
                 self.folders.insert(node, folder);
             }

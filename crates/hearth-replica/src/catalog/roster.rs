@@ -213,6 +213,7 @@ impl Catalog {
                 if duty == Duty::Removed {
                     self.nodes.remove(&node);
                     self.former_addresses.remove(&node);
+                    self.slowness.remove(&node);
                 }
             }
             Amendment::Adopt(policy) => self.policy = policy,

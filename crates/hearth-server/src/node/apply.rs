@@ -107,6 +107,7 @@ impl Applier {
     }
 
     fn perform(&self, work: Work, replies: &mut Replies, pause: Pause) -> anyhow::Result<()> {
+        let began = is_live_command(&work).then(Instant::now);
         let Work {
             shard,
             task,
@@ -125,6 +126,9 @@ impl Applier {
             }
         };
         let outcome = (self.node.machine).run_helped(shard, task, &helper, pause)?;
+        if let Some(took) = began.map(|at| at.elapsed()) {
+            self.herald.announce(|observer| observer.decided(shard, took));
+        }
         match (outcome, waiter) {
             (Outcome::Applied(applied), waiter) => {
                 self.herald

@@ -87,6 +87,9 @@ pub(in crate::ops) struct Member {
     #[serde(default)]
     pub(in crate::ops) has_only_copies: bool,
     pub(in crate::ops) leads: usize,
+    /// How long work takes on it, as a percentage of the time on the quickest nodes.
+    #[serde(default)]
+    pub(in crate::ops) slowness_percent: u64,
     /// The edits a second that it has decided in the last few seconds, or 0 if it is away.
     pub(in crate::ops) load: u64,
 }
@@ -192,6 +195,7 @@ fn member(census: &Census, node: NodeId) -> Member {
         lends: lent.count(),
         shards: held.count(),
         leads: census.leaders.values().filter(|it| it.1 == node).count(),
+        slowness_percent: catalog.slowness(node),
         load: census.rates.get(&node).copied().unwrap_or(0),
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hearth_replica::catalog::{CALL_OFF_S, Catalog, FolderName, Health, Outlook, Progress};
+use hearth_replica::catalog::{CALL_OFF_S, Catalog, Effort, Efforts, FolderName, Health, Outlook, Progress};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -65,6 +65,7 @@ pub(super) struct Answer {
     inheritances: Vec<Inheritance>,
     loads: Vec<(ShardId, u64)>,
     heats: Vec<(ShardId, u64)>,
+    efforts: Vec<(ShardId, Effort)>,
     surge: bool,
     last_invited: NodeId,
     /// The shards with no leader of which it has bodies.
@@ -92,6 +93,7 @@ pub(super) struct Census {
     /// The awaited nodes that run on empty folders.
     pub(super) empty: BTreeSet<NodeId>,
     pub(super) rates: BTreeMap<NodeId, u64>,
+    pub(super) efforts: Efforts,
     pub(super) disputed: BTreeSet<ShardId>,
     /// Each shard's term and leader.
     pub(super) leaders: BTreeMap<ShardId, (u64, NodeId)>,
@@ -158,6 +160,7 @@ impl Steward {
             inheritances: self.bodies.inheritances(),
             loads,
             heats: self.meter.heats(),
+            efforts: self.meter.efforts(),
             surge,
             last_invited: self.door.last_invited(),
             stranded,
@@ -229,6 +232,7 @@ impl Steward {
             awaits: BTreeMap::new(),
             empty: BTreeSet::new(),
             rates: BTreeMap::new(),
+            efforts: Efforts::new(),
             disputed: BTreeSet::new(),
             leaders: BTreeMap::new(),
             stranded,
@@ -313,6 +317,9 @@ impl Census {
         for (shard, heat) in answer.heats {
             let known = self.outlook.heats.entry(shard).or_default();
             *known = heat.max(*known);
+        }
+        for (shard, effort) in answer.efforts {
+            self.efforts.entry(shard).or_default().push((node, effort));
         }
         (self.stranded).extend(answer.stranded.iter().map(|shard| (node, *shard)));
         if answer.folder.is_none() || answer.folder != self.catalog.folder(node) {

@@ -4,11 +4,12 @@
 //! therefore the median of its last ten half minutes. Its *heat* counts only live edits, and so can be
 //! the median of the last few seconds.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use hearth_replica::ShardId;
-use hearth_replica::catalog::MAX_SHARDS;
+use hearth_replica::catalog::{Effort, MAX_SHARDS};
 use hearth_replica::machine::Applied;
 use parking_lot::Mutex;
 
@@ -20,6 +21,8 @@ const WINDOWS: usize = 10;
 const HEAT_S: usize = 15;
 /// The same for the rate that the operator is shown.
 const RATE_S: usize = 5;
+/// The same for the time that live commands take.
+const EFFORT_S: usize = 3;
 /// A surge is at least this many edits a second, and this many times the usual number.
 const SURGE: (u64, u64) = (10_000, 3);
 /// It is taken to last this much longer.
@@ -30,6 +33,8 @@ pub(super) struct Meter {
     edits: Vec<AtomicU64>,
     /// Those of them that were live.
     live: Vec<AtomicU64>,
+    /// Each shard's effort in this second, and in each of the last.
+    efforts: Mutex<[BTreeMap<ShardId, Effort>; 1 + EFFORT_S]>,
     past: Mutex<Past>,
 }
 
@@ -58,6 +63,13 @@ impl Observer for Meter {
             self.live[usize::from(shard.0)].fetch_add(edits as u64, Ordering::Relaxed);
         }
     }
+
+    fn decided(&self, shard: ShardId, took: Duration) {
+        let [present, ..] = &mut *self.efforts.lock();
+        let effort = present.entry(shard).or_default();
+        effort.commands += 1;
+        effort.took_us += took.as_micros() as u64;
+    }
 }
 
 /// The median of a shard's counts in `N` windows, of which the missing ones count as empty.
@@ -79,12 +91,17 @@ impl Meter {
         Self {
             edits: (0..MAX_SHARDS).map(|_| AtomicU64::new(0)).collect(),
             live: (0..MAX_SHARDS).map(|_| AtomicU64::new(0)).collect(),
+            efforts: Mutex::default(),
             past: Mutex::default(),
         }
     }
 
     #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(super) fn end_second(&self) {
+        let mut efforts = self.efforts.lock();
+        efforts.rotate_right(1);
+        efforts[0].clear();
+        drop(efforts);
         let past = &mut *self.past.lock();
         if past.seconds.is_multiple_of(WINDOW_S) {
             let load = |it| (ShardId(it), median::<WINDOWS>(&past.windows, it) / WINDOW_S);
@@ -112,6 +129,17 @@ impl Meter {
     /// The edits a second that all replicas here have decided in the last few seconds.
     pub(super) fn rate(&self) -> u64 {
         (self.past.lock().totals.iter().sum::<u64>()).div_ceil(RATE_S as u64)
+    }
+
+    /// The effort of each shard that has had live commands in the last few seconds.
+    pub(super) fn efforts(&self) -> Vec<(ShardId, Effort)> {
+        let mut sums = BTreeMap::<ShardId, Effort>::new();
+        for (shard, effort) in self.efforts.lock().iter().skip(1).flatten() {
+            let sum = sums.entry(*shard).or_default();
+            sum.commands += effort.commands;
+            sum.took_us += effort.took_us;
+        }
+        Vec::from_iter(sums)
     }
 
     /// The live edits a second of each shard that has any now.

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_replica::catalog::{Amendment, Catalog, Change, Duty, Health, balance};
+use hearth_replica::catalog::{Amendment, Catalog, Change, Duty, Health, Samples, balance};
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::census::{Laggards, Question, QuestionOnward};
+use super::census::{Census, Laggards, Question, QuestionOnward};
 use super::door::Door;
 use super::load::Meter;
 use crate::Config;
@@ -26,6 +26,14 @@ const NO_MAJORITY: &str = "the catalog has no majority; see `hearth cluster stat
 
 /// Since when each node has been stalled in every round.
 type Stalls = BTreeMap<NodeId, Instant>;
+
+/// What the catalog's leader keeps from round to round.
+#[derive(Default)]
+struct Memory {
+    stalls: Stalls,
+    samples: Samples,
+    sampled: Option<Instant>,
+}
 
 pub(crate) struct Steward {
     pub(super) node: Arc<Node>,
@@ -94,18 +102,36 @@ impl Steward {
     }
 
     async fn run(self: Arc<Self>) {
-        let (mut is_moving, mut stalls) = (false, Stalls::new());
+        let (mut is_moving, mut memory) = (false, Memory::default());
         loop {
             let leads = self.node.route(ShardId::CATALOG).leader == Some(self.node.id());
-            stalls.retain(|_, _| leads);
-            is_moving = leads && self.round(is_moving, &mut stalls).await;
+            if !leads {
+                memory = Memory::default();
+            }
+            is_moving = leads && self.round(is_moving, &mut memory).await;
             sleep(if is_moving { BUSY_ROUND } else { SECOND }).await;
         }
     }
 
+    /// Has the catalog say which nodes are slow. In a surge a node's own crowd may be what slows it.
+    fn rate_nodes(&self, census: &Census, memory: &mut Memory) {
+        if census.outlook.surge || memory.sampled.is_some_and(|at| at.elapsed() < SECOND) {
+            return;
+        }
+        memory.sampled = Some(Instant::now());
+        for change in memory.samples.take(&census.catalog, &census.efforts) {
+            if let Change::Rate(node, percent) = change {
+                tracing::info!(%node, percent, "a node's time for the same work has changed");
+            }
+            self.node.change_catalog(change);
+        }
+    }
+
     /// Asks for the next changes, and says whether any are under way.
-    async fn round(&self, is_moving: bool, stalls: &mut Stalls) -> bool {
+    async fn round(&self, is_moving: bool, memory: &mut Memory) -> bool {
         let mut census = self.census().await;
+        self.rate_nodes(&census, memory);
+        let stalls = &mut memory.stalls;
         census.outlook.is_moving = is_moving;
         let stalled = (census.outlook.nodes.iter()).filter(|it| *it.1 == Health::Stalled);
         let since = |node| stalls.get(node).copied().unwrap_or_else(Instant::now);

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::NodeId;
-use hearth_replica::catalog::{Duty, Order};
+use hearth_replica::catalog::{Duty, Order, USUAL_PERCENT};
 use serde_json::Value;
 
 use crate::Config;
@@ -423,6 +423,7 @@ fn state(member: &Member) -> String {
         None if member.stalled => "disk stalled".into(),
         None if member.stands_in => "awaits its own disk".into(),
         None if member.empty => "empty folder".into(),
+        None if member.slowness_percent > USUAL_PERCENT => "up, slow".into(),
         None => "up".into(),
     };
     match member.duty {
