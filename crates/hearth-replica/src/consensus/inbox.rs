@@ -5,7 +5,6 @@ use rand::Rng;
 
 use super::host::Host;
 use super::packet::{Body, MAX_NUMBER, Message, Notice, Packet, Standing};
-use super::peers::Peer;
 use super::replica::Replica;
 use super::term::epoch_of;
 use super::witness::Finding;
@@ -28,12 +27,12 @@ impl Consensus {
     pub(super) fn take_input(&mut self, input: Input) {
         match input {
             Input::LinkUp(node) if node != self.host.node => {
-                let peer = self.host.peers.all.entry(node).or_default();
+                let peer = self.host.peers.stir(node);
                 (peer.linked, peer.owed_packet) = (true, true);
                 self.host.peers.doubt(node, self.host.now_ms);
             }
             Input::LinkDown(node) if node != self.host.node => {
-                let peer = self.host.peers.all.entry(node).or_default();
+                let peer = self.host.peers.stir(node);
                 (peer.linked, peer.heard_ms, peer.suspect_ms) = (false, None, None);
                 peer.trip = Default::default();
                 self.on_peer_gone(node);
@@ -53,6 +52,7 @@ impl Consensus {
                 if let Some(peer) = peer.filter(|peer| peer.heard_ms.is_some()) {
                     peer.hear(self.host.now_ms);
                     peer.receiving_ms = self.host.now_ms;
+                    self.host.peers.active.insert(node);
                 }
             }
             Input::Doubt(node) => self.host.peers.doubt(node, self.host.now_ms),
@@ -68,6 +68,7 @@ impl Consensus {
         }
         self.hear_of_tickets(from, packet.testimony.nonce(), &packet.tickets);
         let (host, record) = (&mut self.host, &mut self.record);
+        host.peers.active.insert(from);
         let peer = host.peers.all.entry(from).or_default();
         if let (Some(mine), Some(theirs)) = (record.cluster, packet.cluster)
             && mine != theirs
@@ -89,6 +90,10 @@ impl Consensus {
             (peer.trip).hear(&packet.timing, peer.tie.near_since_ms(), host.now_ms);
             peer.fitness = packet.fitness;
             peer.ailments.clone_from(&packet.ailments);
+            match peer.ailments.is_empty() {
+                true => host.peers.ailing.remove(&from),
+                false => host.peers.ailing.insert(from),
+            };
             self.clocks.hear(from, packet.wall_ms);
         }
         match finding {
@@ -145,10 +150,10 @@ impl Consensus {
     /// notice undoes that, unless a majority has missed it too.
     pub(super) fn watch_peers(&mut self) {
         let now_ms = self.host.now_ms;
-        let is_due = |(node, peer): (&NodeId, &mut Peer)| {
-            (peer.suspect_ms.take_if(|at_ms| *at_ms <= now_ms)).map(|_| *node)
-        };
-        let silent: Vec<_> = self.host.peers.all.iter_mut().filter_map(is_due).collect();
+        let mut silent = Vec::new();
+        self.host.peers.change_active(|node, peer| {
+            silent.extend((peer.suspect_ms.take_if(|at_ms| *at_ms <= now_ms)).map(|_| node));
+        });
         for peer in silent {
             for (shard, replica) in &mut self.replicas {
                 replica.drop_leader(&mut self.host, peer);

@@ -95,7 +95,10 @@ impl Consensus {
 
     /// Decides which peers are near, and which get this heartbeat.
     pub(super) fn review_ties(&mut self) {
-        self.neighbours = self.find_neighbours();
+        if self.host.now_ms >= self.neighbours_until_ms {
+            self.neighbours = self.find_neighbours();
+            self.neighbours_until_ms = self.host.now_ms + SILENCE_MS;
+        }
         let (now_ms, host) = (self.host.now_ms, &mut self.host);
         for (node, peer) in &mut host.peers.all {
             let tie = &mut peer.tie;
@@ -111,6 +114,7 @@ impl Consensus {
                 let phase_ms = 700 * u64::from(node.0) + 1_300 * u64::from(host.node.0);
                 tie.next_far_beat_ms = now_ms + FAR_BEAT_MS - (now_ms + phase_ms) % FAR_BEAT_MS;
                 peer.owed_packet = true;
+                host.peers.active.insert(*node);
             }
             if std::mem::replace(&mut tie.is_announced_far, tie.is_far) != tie.is_far {
                 host.output.events.push(Event::Near(*node, !tie.is_far));

@@ -1,6 +1,6 @@
 //! The other nodes: whether they are there, and what is waiting to go to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_core::backoff::RetryBudget;
 
@@ -71,6 +71,14 @@ impl Peer {
         self.suspect_ms = Some(now_ms + SUSPICION.ms(self.budget.doublings()));
     }
 
+    fn may_rest(&self) -> bool {
+        self.tie.near_since_ms().is_none()
+            && !self.owed_packet
+            && self.outbox.is_empty()
+            && self.suspect_ms.is_none()
+            && self.trip.took_ms == 0
+    }
+
     /// Empties the outbox, into the messages of each packet to send.
     pub(super) fn take_batches(&mut self) -> Vec<Vec<Message>> {
         let mut batches: Vec<Vec<Message>> = Vec::new();
@@ -95,11 +103,35 @@ impl Peer {
 #[derive(Default)]
 pub(super) struct Peers {
     pub(super) all: BTreeMap<NodeId, Peer>,
+    /// The only ones that a poll looks at. Each other is far, is owed nothing, and has no timer or trip.
+    pub(super) active: BTreeSet<NodeId>,
+    /// Those that have any ailments.
+    pub(super) ailing: BTreeSet<NodeId>,
     /// Messages that wait for a job to be synced.
     held: Vec<(u64, NodeId, Message)>,
 }
 
 impl Peers {
+    /// A peer that is about to be changed, which makes it active.
+    pub(super) fn stir(&mut self, node: NodeId) -> &mut Peer {
+        self.active.insert(node);
+        self.all.entry(node).or_default()
+    }
+
+    pub(super) fn active(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        (self.active.iter()).filter_map(|node| Some((*node, self.all.get(node)?)))
+    }
+
+    /// Changes each active peer, and lets those rest that then may.
+    pub(super) fn change_active(&mut self, mut change: impl FnMut(NodeId, &mut Peer)) {
+        self.active.retain(|node| {
+            self.all.get_mut(node).is_some_and(|peer| {
+                change(*node, peer);
+                !peer.may_rest()
+            })
+        });
+    }
+
     /// Whether `node` was heard from lately, on a link that is still open.
     pub(super) fn is_present(&self, node: NodeId, now_ms: u64) -> bool {
         let heard_ms = self.all.get(&node).and_then(|peer| peer.heard_ms);
@@ -126,8 +158,8 @@ impl Peers {
 
     /// Whether the line to every present peer stays slow, while one of them reaches another quickly.
     pub(super) fn are_all_far_off(&self, now_ms: u64) -> bool {
-        let near = || (self.all.iter()).filter(|(_, peer)| peer.tie.near_since_ms().is_some());
-        let trips = || near().filter_map(|(node, _)| Some((*node, self.trip(*node, now_ms)?)));
+        let near = || self.active().filter(|(_, peer)| peer.tie.near_since_ms().is_some());
+        let trips = || near().filter_map(|(node, _)| Some((node, self.trip(node, now_ms)?)));
         let is_near_another = |trip: &Trip| {
             let within_ms = rival_ms(trip.took_ms);
             trips().any(|(other, _)| trip.reaches(other, within_ms))
@@ -138,7 +170,7 @@ impl Peers {
 
     /// How long the trip to each present and fit peer takes. Nobody is told while none is slow.
     pub(super) fn trips_if_any_is_slow(&self, now_ms: u64) -> Vec<(NodeId, u64)> {
-        if !self.all.values().any(|peer| peer.trip.is_slow()) {
+        if !self.active().any(|(_, peer)| peer.trip.is_slow()) {
             return Vec::new();
         }
         let trip = |node: &NodeId| Some((*node, self.trip(*node, now_ms)?.took_ms));
@@ -146,21 +178,28 @@ impl Peers {
         self.all.keys().filter(is_fit).filter_map(trip).collect()
     }
 
-    /// The linked peers whose ties are `wanted`.
-    pub(super) fn linked(&self, wanted: impl Fn(&Tie) -> bool) -> Vec<NodeId> {
-        let linked = (self.all.iter()).filter(|(_, peer)| peer.linked && wanted(&peer.tie));
+    pub(super) fn linked(&self) -> Vec<NodeId> {
+        let linked = self.all.iter().filter(|(_, peer)| peer.linked);
         linked.map(|(node, _)| *node).collect()
+    }
+
+    /// The linked peers that are active, and whose ties are `wanted`. That has all that are near, or due a heartbeat.
+    pub(super) fn linked_and(&self, wanted: impl Fn(&Tie) -> bool) -> Vec<NodeId> {
+        let linked = (self.active()).filter(|(_, peer)| peer.linked && wanted(&peer.tie));
+        linked.map(|(node, _)| node).collect()
     }
 
     pub(super) fn doubt(&mut self, node: NodeId, now_ms: u64) {
         if let Some(peer) = self.all.get_mut(&node) {
             peer.owed_packet |= peer.tie.doubt(now_ms);
+            self.active.insert(node);
         }
     }
 
     pub(super) fn send(&mut self, to: NodeId, message: Message) {
         if let Some(peer) = self.all.get_mut(&to).filter(|peer| peer.linked) {
             peer.outbox.push(message);
+            self.active.insert(to);
         }
     }
 

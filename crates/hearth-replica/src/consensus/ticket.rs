@@ -246,7 +246,7 @@ impl Consensus {
         if let Some(question) = &talk.question {
             let answer = self.answer(peer, run, question);
             self.tickets.answers.insert(peer, answer);
-            self.host.peers.all.entry(peer).or_default().owed_packet = true;
+            self.host.peers.stir(peer).owed_packet = true;
         }
         if let Some(answer) = talk.answer {
             self.take_answer(peer, answer);

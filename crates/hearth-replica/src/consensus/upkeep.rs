@@ -57,7 +57,7 @@ pub(super) struct Upkeep {
 impl Consensus {
     /// The time by which to poll again, if there is no input sooner.
     pub fn next_poll_ms(&self) -> u64 {
-        let suspicions = self.host.peers.all.values().map(|peer| peer.suspect_ms);
+        let suspicions = self.host.peers.active().map(|(_, peer)| peer.suspect_ms);
         let timers = suspicions.chain([self.host.campaign_ms]).flatten();
         let next_ms = timers.fold(self.upkeep.next_beat_ms, u64::min);
         self.upkeep.polled_ms.unwrap_or(0) + next_ms.saturating_sub(self.host.now_ms)
@@ -95,8 +95,10 @@ impl Consensus {
         }
         self.host.frozen_ms += now_ms.saturating_sub(last_ms) - step_ms;
         // The time in which this node did not listen is not held against its peers.
-        for peer in self.host.peers.all.values_mut() {
-            peer.suspect_ms = peer.suspect_ms.map(|at_ms| at_ms + late_ms.min(step_ms));
+        if late_ms > 0 {
+            self.host.peers.change_active(|_, peer| {
+                peer.suspect_ms = peer.suspect_ms.map(|at_ms| at_ms + late_ms.min(step_ms));
+            });
         }
     }
 
@@ -115,20 +117,15 @@ impl Consensus {
 
     /// The longest round trip to a peer that is present. It includes what is queued on the link, and no disk.
     pub fn longest_trip_ms(&self) -> u64 {
-        let trips = self
-            .host
-            .peers
-            .all
-            .keys()
-            .map(|peer| self.host.trip_ms(*peer));
+        let trips = (self.host.peers.active.iter()).map(|peer| self.host.trip_ms(*peer));
         trips.flatten().max().unwrap_or(0)
     }
 
     /// The shortest queue on the line to any peer that has just been heard. If it is long, it is probably
     /// this node's own network that is full.
     pub fn shortest_queue_ms(&self) -> Option<u64> {
-        let peers = self.host.peers.all.values();
-        (peers.filter_map(|it| it.trip.queued_ms(self.host.now_ms))).min()
+        let peers = self.host.peers.active();
+        (peers.filter_map(|(_, it)| it.trip.queued_ms(self.host.now_ms))).min()
     }
 
     /// Whether the disk is short of room, or has stopped taking the log, commands or a checkpoint,

@@ -389,7 +389,7 @@ impl Driver {
                 }
                 Event::Failed(failure) => self.node.fail(failure),
                 Event::Catalog(catalog) => self.node.orders.take_catalog(catalog),
-                Event::Near(peer, is_near) => self.node.peers.nearness(peer).set(is_near),
+                Event::Near(peer, is_near) => self.node.peers.set_near(peer, is_near),
                 Event::Voters(shard, nodes) => self.node.take_voters(shard, nodes),
                 Event::Trusted(is_trusted) => self.node.take_trust(is_trusted),
                 Event::Route(shard, route) => self.node.routes.send_modify(|routes| {

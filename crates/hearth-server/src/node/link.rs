@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -12,13 +13,13 @@ use hearth_replica::consensus::MAX_PACKET_BYTES;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Interval, MissedTickBehavior, interval_at};
 
 /// The largest parcel: a packet, or a reply on its way to a client, with room for a label.
 const PARCEL_BYTES: usize = MAX_PACKET_BYTES + (1 << 20);
 /// Parcels are refused while this much waits to be written.
 const QUEUE_BYTES: usize = 32 << 20;
-/// An empty parcel is sent after this long with nothing to say.
+/// A link is looked at this often, and is sent an empty parcel if it has had nothing to say for half as long.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// The same to a far node, and how long its link may bring nothing.
 const FAR_KEEP_ALIVE: Duration = Duration::from_secs(20);
@@ -35,8 +36,17 @@ const LATE: Duration = Duration::from_millis(250);
 /// A link that brings nothing for this long is closed, and dialled again.
 const SILENCE: Duration = Duration::from_secs(5);
 
+/// A timer that falls due together with all others of its `period`, so that one wake-up serves every link.
+pub(super) fn common_timer(period: Duration) -> Interval {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let periods = START.elapsed().div_duration_f64(period) as u32 + 1;
+    let mut timer = interval_at((*START + period * periods).into(), period);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    timer
+}
+
 /// Each pair of nodes has two links, so that Raft never waits behind a large read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// Raft, proposals and their answers. The consensus thread itself serves this link.
     Quick,
@@ -164,16 +174,20 @@ impl Outlet {
 
     async fn write(&self, writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut writer = BufWriter::with_capacity(64 << 10, writer);
-        let mut idle = Duration::ZERO;
+        let (mut timer, mut written) = (common_timer(KEEP_ALIVE), Instant::now());
         loop {
-            if timeout(KEEP_ALIVE, self.filled.notified()).await.is_err() {
-                idle += KEEP_ALIVE;
-                if idle < FAR_KEEP_ALIVE && self.nearness.since().is_none() {
-                    continue;
+            tokio::select! {
+                biased;
+                () = self.filled.notified() => {}
+                _ = timer.tick() => {
+                    let idle = self.nearness.since().map_or(FAR_KEEP_ALIVE, |_| KEEP_ALIVE / 2);
+                    if written.elapsed() < idle {
+                        continue;
+                    }
+                    writer.write_u32_le(0).await?;
                 }
-                writer.write_u32_le(0).await?;
             }
-            idle = Duration::ZERO;
+            written = Instant::now();
             let (parcels, size_bytes) = std::mem::take(&mut *self.queue.lock());
             count!("bytes_sent.to_nodes", size_bytes);
             count!("sends_to_nodes", usize::from(size_bytes > 0));

@@ -29,7 +29,7 @@ use tokio_rustls::{TlsAcceptor, TlsStream};
 
 use super::Node;
 use super::driver::Input;
-use super::link::{Lane, Outlet};
+use super::link::{Lane, Outlet, common_timer};
 use crate::Config;
 use crate::api::{self, Service};
 use crate::credentials::{self, Credentials};
@@ -299,7 +299,7 @@ impl Mesh {
     }
 
     async fn keep_knocking(self: Arc<Self>, peer: NodeId) {
-        let patience = Patience::new(DIAL_WAIT);
+        let (patience, mut timer) = (Patience::new(DIAL_WAIT), common_timer(KNOCK_PERIOD));
         while !self.node.is_removed(peer) {
             if !self.node.peers.is_linked(peer) {
                 let own = cbor::encode(&self.node.own_addresses());
@@ -310,7 +310,7 @@ impl Mesh {
                 };
                 drop(patience.within(knock).await);
             }
-            sleep(KNOCK_PERIOD).await;
+            timer.tick().await;
         }
     }
 

@@ -74,6 +74,10 @@ pub struct Peers {
     /// How many of those were to each node.
     openings_to: Mutex<HashMap<NodeId, u64>>,
     nearness: Mutex<HashMap<NodeId, Nearness>>,
+    /// The nodes that have been linked, and are near.
+    near: RwLock<BTreeSet<NodeId>>,
+    /// The links on which parcels may be waiting for a ride.
+    ridden: Mutex<BTreeSet<(NodeId, Lane)>>,
     /// The doubts that consensus has yet to hear of.
     doubted: Mutex<BTreeSet<NodeId>>,
     /// Whether consensus is about to send to its peers, and will then flush every link.
@@ -106,6 +110,8 @@ impl Peers {
             openings: 0.into(),
             openings_to: Default::default(),
             nearness: Default::default(),
+            near: Default::default(),
+            ridden: Default::default(),
             doubted: Default::default(),
             has_rides: false.into(),
             next_request: rand::random::<u64>().into(),
@@ -135,13 +141,26 @@ impl Peers {
 
     /// The linked nodes that send this one quick heartbeats.
     pub(crate) fn near(&self) -> Vec<NodeId> {
-        let mut nodes = self.linked();
-        nodes.retain(|it| self.nearness(*it).since().is_some());
+        let mut nodes = Vec::from_iter(self.near.read().iter().copied());
+        nodes.retain(|it| self.is_linked(*it));
         nodes
     }
 
     pub(super) fn nearness(&self, node: NodeId) -> Nearness {
-        self.nearness.lock().entry(node).or_default().clone()
+        let mut all = self.nearness.lock();
+        let nearness = all.entry(node).or_insert_with(|| {
+            self.near.write().insert(node);
+            Nearness::default()
+        });
+        nearness.clone()
+    }
+
+    pub(super) fn set_near(&self, node: NodeId, is_near: bool) {
+        self.nearness(node).set(is_near);
+        match is_near {
+            true => self.near.write().insert(node),
+            false => self.near.write().remove(&node),
+        };
     }
 
     /// Has a node send heartbeats for a while, if it does not already, so that its silence will show.
@@ -181,10 +200,9 @@ impl Peers {
 
     /// Whether most other nodes can be heard, but slowly.
     pub(super) fn are_strained(&self) -> bool {
-        let outlets = self.outlets.read();
-        let quick = outlets.iter().filter(|((_, lane), _)| *lane == Lane::Quick);
-        let quick = quick.filter(|(_, it)| it.nearness.since().is_some());
-        2 * quick.clone().filter(|(_, it)| it.is_strained()).count() > quick.count()
+        let (outlets, near) = (self.outlets.read(), self.near.read());
+        let quick = (near.iter()).filter_map(|node| outlets.get(&(*node, Lane::Quick)));
+        2 * quick.clone().filter(|it| it.is_strained()).count() > quick.count()
     }
 
     /// How many quick links have been opened. While this stays the same, a link that is up has lost
@@ -226,7 +244,9 @@ impl Peers {
 
     /// Sends all that waits for a ride.
     pub(super) fn flush(&self) {
-        self.outlets.read().values().for_each(|it| it.flush());
+        let ridden = std::mem::take(&mut *self.ridden.lock());
+        let outlets = self.outlets.read();
+        (ridden.iter().filter_map(|it| outlets.get(it))).for_each(|it| it.flush());
     }
 
     pub(crate) fn cork(&self) -> Cork<'_> {
@@ -327,7 +347,11 @@ impl Peers {
         } else {
             let outlets = self.outlets.read();
             let outlet = outlets.get(&(to, lane));
-            outlet.is_some_and(|outlet| outlet.push(parcel, rides))
+            let is_queued = outlet.is_some_and(|outlet| outlet.push(parcel, rides));
+            if is_queued && rides {
+                self.ridden.lock().insert((to, lane));
+            }
+            is_queued
         };
         sent.then_some(()).ok_or(Unreachable(to))
     }

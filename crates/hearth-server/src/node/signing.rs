@@ -81,9 +81,15 @@ async fn take(node: Arc<Node>, file: KeyFile) -> Result<()> {
 async fn keep_offering(node: Arc<Node>) {
     // For each peer: what it is being offered, on which link, and the task that does so.
     let mut offers = BTreeMap::<NodeId, (_, AbortHandle)>::new();
+    let mut offered = None;
     loop {
         let digest = node.credentials.keyring.file().digest();
-        for peer in node.peers().linked_on(Lane::Quick) {
+        let now = Some((digest, node.peers().openings()));
+        let peers = match std::mem::replace(&mut offered, now) == now {
+            true => Vec::new(),
+            false => node.peers().linked_on(Lane::Quick),
+        };
+        for peer in peers {
             // A link that has been opened anew may lead to a node that has restarted.
             let now = (digest, node.peers().openings_to(peer));
             if offers.get(&peer).is_none_or(|it| it.0 != now) {

@@ -129,7 +129,7 @@ impl Replica {
             matches!(host.ailment(*peer, self.shard), Some(Ailment::Contradicted { term })
                 if epoch_of(term) >= epoch_of(self.raft.term))
         };
-        self.custody == Custody::Contradicted || host.peers.all.keys().any(halts)
+        self.custody == Custody::Contradicted || host.peers.ailing.iter().any(halts)
     }
 
     /// What peers must know of this copy.

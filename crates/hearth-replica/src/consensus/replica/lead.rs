@@ -185,7 +185,7 @@ impl Replica {
         let is_too_slow = self.judge_line(host);
         let is_there = |id: ReplicaId| host.is_present(id.node()) && !self.is_given_up(id);
         if gives_way || is_too_slow || !self.members.has_majority(is_there) {
-            for peer in host.peers.linked(|_| true) {
+            for peer in host.peers.linked() {
                 host.send(peer, self.shard, Body::Resigned(self.raft.term));
             }
             if gives_way {
@@ -197,7 +197,7 @@ impl Replica {
             }
             return;
         }
-        for peer in host.peers.linked(|tie| tie.is_due) {
+        for peer in host.peers.linked_and(|tie| tie.is_due) {
             let need = self.assess(host, peer);
             self.notify(host, peer, need);
         }
@@ -398,7 +398,10 @@ impl Replica {
                 .get(peer)
                 .is_none_or(|f| f.told_commit < commit)
         };
-        let mut owed = (host.peers).linked(|tie| is_new || tie.near_since_ms().is_some());
+        let mut owed = match is_new {
+            true => host.peers.linked(),
+            false => host.peers.linked_and(|tie| tie.near_since_ms().is_some()),
+        };
         owed.retain(is_owed);
         for peer in owed {
             self.notify(host, peer, Need::Nothing);

@@ -50,6 +50,8 @@ pub(super) struct Hearing {
     freezes: AtomicU64,
     /// How many spells had begun, with any peer, when it was last found to be told.
     settled: AtomicU64,
+    /// The same, when every linked peer was last found to have told.
+    wholly_settled: AtomicU64,
     peers: Mutex<HashMap<NodeId, Heard>>,
     /// The length of each peer's list that is still arriving.
     arriving: RwLock<HashMap<NodeId, usize>>,
@@ -229,11 +231,24 @@ impl Node {
 
     /// Asks the fellows, the nodes that have yet to tell, and one `other` by its place among all.
     fn ask_around(&self, other: Option<u64>) {
-        let (now, heard, mut regular) = (self.moment(), self.heard_peers(), self.fellows());
-        let place = other.and_then(|it| it.checked_rem(heard.len() as u64));
-        regular.extend(place.and_then(|it| heard.iter().nth(it as usize)));
-        for peer in heard.union(&regular) {
-            self.consult(*peer, now, regular.contains(peer));
+        let (now, mut regular) = (self.moment(), self.fellows());
+        regular.extend(other.and_then(|turn| {
+            let linked = self.peers.linked_on(Lane::Quick);
+            let place = turn.checked_rem(linked.len() as u64)?;
+            let turns = linked.iter().cycle().skip(place as usize).take(linked.len());
+            turns.copied().find(|it| self.peers.is_heard(*it))
+        }));
+        for peer in &regular {
+            self.consult(*peer, now, true);
+        }
+        let spells = now.spell + self.peers.openings();
+        let settled = &self.revocations.hearing.wholly_settled;
+        if settled.load(Relaxed) != spells {
+            let mut untold = self.peers.linked_on(Lane::Quick);
+            untold.retain(|it| !self.peers.is_heard(*it) || !self.consult(*it, now, false));
+            if untold.is_empty() {
+                settled.store(spells, Relaxed);
+            }
         }
     }
 
