@@ -1,6 +1,7 @@
 //! Finding bodies that are not here.
 //!
-//! Every node is asked at once. Each answers from its own cache, or else asks the owner, if the
+//! Every node is asked at once, or in a large cluster the replicas and [those that may have the owner](super::whereabouts).
+//! Each answers from its own cache, or else asks the owner, if the
 //! owner is connected to it. So an owner who is offline costs one round trip between nodes, not a
 //! timeout. Readers who miss the same body share one flight. A node that cannot be heard is asked by
 //! way of [another](super::detour) too. A record is called missing only by a flight that began after the
@@ -9,6 +10,8 @@
 //! A reader waits only a short while, and not at all for a node that is quiet. But the search goes on
 //! without it, and what that finds is kept for its next call. So a slow way is never taken for none.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +31,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::detour::{AskOnward, Seeker};
 use super::ward::Ward;
-use super::{Bodies, Origin, Shown, parts};
+use super::{Bodies, Origin, Shown, parts, whereabouts};
 use crate::door::Fetched;
 use crate::node::Request;
 use crate::turns::Line;
@@ -232,7 +235,12 @@ impl Bodies {
         let voters = self.node.voters_of(ask.origin.shard);
         let is_asked = |it: &&NodeId| **it == self.node.id() || peers.is_linked(**it);
         let mut is_unsure = 2 * voters.iter().filter(is_asked).count() <= voters.len();
-        let mut replies = self.ask_everywhere(ask);
+        let mut places = whereabouts::look_up(&self.node, ask.origin.group, &ask.wanted).await;
+        if let Some(places) = &mut places {
+            places.extend(voters);
+            places.extend(self.node.catalog().holders(ask.origin.shard));
+        }
+        let mut replies = self.ask_at(places, ask);
         count!("bodies_sought", ask.wanted.len());
         count!(
             "bodies_asked_of_nodes",
@@ -293,20 +301,23 @@ impl Bodies {
         _ = tokio::join!(land, timeout(LATE_STAY, go_on));
     }
 
-    /// The answer of every node and of this one's own connections, each with the node that it comes by.
-    fn ask_everywhere<'a>(&'a self, ask: &'a Ask) -> Vec<(NodeId, Fuse<BoxFuture<'a, Found>>)> {
-        let (me, peers) = (self.node.id(), self.node.peers());
-        let (mut heard, mut replies) = (peers.linked(), Vec::new());
-        for &node in &heard {
-            replies.push((
-                node,
-                peers.ask(node, ask).map(Result::unwrap_or_default).boxed(),
-            ));
-        }
-        heard.retain(|node| peers.is_heard(*node));
-        for to in self.node.addresses().into_keys() {
-            if to != me
-                && heard.binary_search(&to).is_err()
+    /// The answer of these `places` or else of every node, and of this one's own connections, each with the node that it comes by.
+    fn ask_at<'a>(
+        &'a self,
+        places: Option<Vec<NodeId>>,
+        ask: &'a Ask,
+    ) -> Vec<(NodeId, Fuse<BoxFuture<'a, Found>>)> {
+        let (me, peers, mut replies) = (self.node.id(), self.node.peers(), Vec::new());
+        let places = places.map_or_else(|| self.node.all_known(), BTreeSet::from_iter);
+        let is_heard = |node: &NodeId| peers.is_heard(*node);
+        let heard = LazyCell::new(|| Vec::from_iter(peers.linked().into_iter().filter(is_heard)));
+        for to in places.into_iter().filter(|it| *it != me) {
+            let is_linked = peers.is_linked(to);
+            if is_linked {
+                let reply = peers.ask(to, ask).map(Result::unwrap_or_default);
+                replies.push((to, reply.boxed()));
+            }
+            if !(is_linked && is_heard(&to))
                 && let Some(&via) = heard.choose(&mut rand::rng())
             {
                 let ask = ask.clone();

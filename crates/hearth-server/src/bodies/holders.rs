@@ -23,6 +23,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::Shown;
 use super::wants::Wants;
+use super::whereabouts::{Key, Offered};
 use crate::api::{Outgoing, Part};
 use crate::pass::Passes;
 
@@ -36,12 +37,13 @@ const ASKED_HOLDERS: usize = 4;
 /// Says whether a pass that came on a connection is good.
 type Verify = Box<dyn Fn(&Pass) -> bool + Send + Sync>;
 
-/// The offers for each member, and those for single bodies by digest, oldest first.
+/// The offers of this node's connections, oldest first.
 #[derive(Default)]
-pub(crate) struct Holders(
-    Mutex<HashMap<Did, Vec<Offer>>>,
-    Mutex<HashMap<Hash, Vec<Arc<Holder>>>>,
-);
+pub(crate) struct Holders {
+    by_member: Mutex<HashMap<Did, Vec<Offer>>>,
+    by_digest: Mutex<HashMap<Hash, Vec<Arc<Holder>>>>,
+    pub(super) offered: Arc<Offered>,
+}
 
 /// One connection's offer of one member's bodies.
 #[derive(Clone)]
@@ -130,7 +132,7 @@ impl Holders {
     /// The connections that keep some of `wanted` for their owners, and which. Anyone who has seen a
     /// post can claim to keep it, so they are drawn at random, and none can shut out another.
     fn keepers(&self, group: GroupId, wanted: &[Shown]) -> Vec<(Arc<Holder>, Vec<Shown>)> {
-        let (kept, mut asked) = (self.1.lock(), HashMap::default());
+        let (kept, mut asked) = (self.by_digest.lock(), HashMap::default());
         for shown in wanted.iter().filter(|_| !kept.is_empty()) {
             let Some(keepers) = kept.get(&shown.reference.digest(group)) else {
                 continue;
@@ -146,11 +148,11 @@ impl Holders {
 
     /// The offers of a member's bodies, newest first. One with a bad pass is dropped.
     pub(super) fn offers(&self, member: &Did) -> Vec<Offer> {
-        let offers = self.0.lock().get(member).cloned().unwrap_or_default();
+        let offers = self.by_member.lock().get(member).cloned().unwrap_or_default();
         let good = offers.into_iter().rev().filter(|offer| {
             let is_good = (offer.holder.verify)(&offer.pass);
             if !is_good {
-                withdraw(&mut self.0.lock(), member, &offer.holder);
+                withdraw(&mut self.by_member.lock(), member, &offer.holder);
             }
             is_good
         });
@@ -177,21 +179,24 @@ impl Supplier {
         }: Hold,
     ) {
         for digest in kept {
-            let mut all = self.holders.1.lock();
+            let mut all = self.holders.by_digest.lock();
             let has_room = self.kept.len() < CONNECTION_MEMBERS && all.len() < NODE_MEMBERS;
             if has_room && self.kept.insert(digest) {
                 all.entry(digest).or_default().push(self.holder.clone());
+                self.holders.offered.add(Key::of_digest(&digest));
             }
         }
-        let mut offers = self.holders.0.lock();
+        let mut offers = self.holders.by_member.lock();
         for member in dropped.iter().chain(passes.iter().map(|pass| &pass.author)) {
             if self.members.remove(member) {
+                self.holders.offered.remove(Key::of_member(member));
                 withdraw(&mut offers, member, &self.holder);
             }
         }
         for pass in passes.into_iter().filter(Passes::is_plausible) {
             let has_room = self.members.len() < CONNECTION_MEMBERS && offers.len() < NODE_MEMBERS;
             if has_room && self.members.insert(pass.author) {
+                self.holders.offered.add(Key::of_member(&pass.author));
                 let own = offers.entry(pass.author).or_default();
                 own.reserve_exact(1);
                 own.push(Offer {
@@ -228,15 +233,17 @@ impl Drop for Supplier {
     fn drop(&mut self) {
         self.holder.wants.lock().close();
         for digest in &self.kept {
-            let mut all = self.holders.1.lock();
+            self.holders.offered.remove(Key::of_digest(digest));
+            let mut all = self.holders.by_digest.lock();
             let keepers = all.entry(*digest).or_default();
             keepers.retain(|holder| !Arc::ptr_eq(holder, &self.holder));
             if keepers.is_empty() {
                 all.remove(digest);
             }
         }
-        let mut offers = self.holders.0.lock();
+        let mut offers = self.holders.by_member.lock();
         for member in &self.members {
+            self.holders.offered.remove(Key::of_member(member));
             withdraw(&mut offers, member, &self.holder);
         }
     }

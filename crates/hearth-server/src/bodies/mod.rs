@@ -60,6 +60,7 @@ mod timeline;
 mod transit;
 mod wants;
 mod ward;
+mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -231,6 +232,7 @@ impl Bodies {
         self.serve(|this, ask| ready(this.list_pins(ask)));
         self.serve(|this, ask| ready(this.news(ask)));
         detour::serve(self.node.peers());
+        whereabouts::start(&self.node, self.holders.offered.clone());
     }
 
     fn serve<R: Request, F>(

@@ -81,6 +81,8 @@ impl Nearness {
 /// The parcels that wait to be written to one link.
 #[derive(Default)]
 pub(super) struct Outlet {
+    /// Tells it from every other link.
+    pub(super) serial: u64,
     pub(super) nearness: Nearness,
     queue: Mutex<(Vec<Bytes>, usize)>,
     filled: Notify,
@@ -94,6 +96,7 @@ pub(super) struct Outlet {
 impl Outlet {
     pub(super) fn new(nearness: Nearness) -> Self {
         Self {
+            serial: rand::random(),
             nearness,
             ..Self::default()
         }

@@ -217,6 +217,12 @@ impl Peers {
         queued.or((node == self.me).then_some(0))
     }
 
+    /// A number for the link that is open, which loses nothing that it takes. The next has another.
+    pub(crate) fn link_serial(&self, node: NodeId, lane: Lane) -> Option<u64> {
+        let serial = (self.outlets.read().get(&(node, lane))).map(|it| it.serial);
+        serial.or((node == self.me).then_some(0))
+    }
+
     /// How many quick links have been opened to one node.
     pub(crate) fn openings_to(&self, node: NodeId) -> u64 {
         self.openings_to.lock().get(&node).copied().unwrap_or(0)

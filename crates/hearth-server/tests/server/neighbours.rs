@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use hearth_core::Wait;
-use hearth_core::wire::Outcome;
+use hearth_core::wire::{Outcome, ServerMessage};
 
+use crate::bodies::{TEXT, body, post_and_hold, supply};
 use crate::lines::Lines;
 use crate::support::{Cluster, Member, eventually};
 
@@ -25,6 +26,54 @@ async fn a_far_node_sends_no_quick_heartbeats_and_is_still_written_through() {
     cluster.kill(9);
     let outcomes = client.submit(&owner.posts(group, 1)).await;
     assert!(matches!(outcomes[0], Outcome::Retry(it) if it.why == Wait::NoMajority));
+}
+
+#[tokio::test]
+async fn an_owner_on_a_far_node_is_found_without_asking_all_and_while_registrars_come_and_go() {
+    let mut cluster = Cluster::start_with(12, |layout| layout.shards = 4).await;
+    let (owner, mut holder) = (Member::new(), cluster.connect(12).await);
+    let group = holder.found(&owner).await;
+    let (reference, seq) = post_and_hold(&mut holder, &owner, group).await;
+    let supplying = async {
+        while let Some(message) = holder.receive().await {
+            if let ServerMessage::Want(want) = message {
+                supply(&mut holder, want, TEXT, true).await;
+            }
+        }
+    };
+    let read = async |cluster: &Cluster| {
+        let text = async || body(cluster, 1, group, seq, reference).await;
+        assert_eq!(&*eventually("the text comes", text).await, TEXT);
+    };
+    let asked = async |cluster: &Cluster| {
+        let metrics = cluster.admin_text(1, "/metrics").await;
+        let count = |line: &str| line.strip_prefix(ASKED)?.trim().parse::<u64>().ok();
+        metrics.lines().find_map(count).unwrap_or(0)
+    };
+    let story = async {
+        let is_cheap = async |cluster: &Cluster| {
+            let before = asked(cluster).await;
+            read(cluster).await;
+            // The two other replicas, and the owner's node.
+            (asked(cluster).await == before + 3).then_some(())
+        };
+        eventually("three are asked", async || is_cheap(&cluster).await).await;
+        // The group is on nodes 1, 5 and 9.
+        let others = [2, 3, 4, 6, 7, 8, 10, 11];
+        others.iter().for_each(|node| cluster.kill(*node));
+        eventually("it is read anew", async || {
+            let before = asked(&cluster).await;
+            read(&cluster).await;
+            (asked(&cluster).await > before).then_some(())
+        })
+        .await;
+        others.iter().for_each(|node| cluster.start_node(*node));
+        eventually("three are asked", async || is_cheap(&cluster).await).await;
+    };
+    tokio::select! {
+        () = story => {}
+        () = supplying => panic!("the owner's connection was closed"),
+    }
 }
 
 #[tokio::test]
