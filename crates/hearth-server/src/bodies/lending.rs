@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Blob, GroupId, Seq};
+use hearth_core::{Blob, EditId, GroupId, Seq};
 use hearth_replica::{NodeId, ShardId};
+use hearth_store::bodies::Shelf;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -27,16 +28,56 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// Asks for those of some records and parts that a replica has cached.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Borrow {
-    pub(super) origin: Origin,
+    origin: Origin,
     /// The last of the entries that made their versions.
-    pub(super) seq: Seq,
-    pub(super) wanted: Vec<Shown>,
+    seq: Seq,
+    /// Their [`Name`]s, packed. Most texts are short, so anything longer would outweigh them.
+    wanted: Blob,
+}
+
+/// What a lender needs to find a body. It checks only the size, and the borrower checks the hash.
+#[derive(Serialize, Deserialize)]
+struct Name {
+    version: EditId,
+    /// What it is cached as, if not as that.
+    cached_as: Option<EditId>,
+    is_part: bool,
+    size: u32,
+}
+
+impl Borrow {
+    #[expect(clippy::expect_used, reason = "names encode")]
+    pub(super) fn new(origin: Origin, seq: Seq, wanted: &[Shown]) -> Self {
+        let name = |shown: &Shown| Name {
+            version: shown.version,
+            cached_as: Some(parts::cached_as(shown)).filter(|it| *it != shown.version),
+            is_part: shown.part.is_some(),
+            size: shown.size,
+        };
+        let wanted = postcard::to_stdvec(&Vec::from_iter(wanted.iter().map(name)));
+        Self {
+            origin,
+            seq,
+            wanted: wanted.expect("names encode").into(),
+        }
+    }
+}
+
+/// Those of `wanted` that were `lent` with the right bytes, and may be cached. They are taken out.
+pub(super) fn take_lent(wanted: &mut Vec<Shown>, lent: Vec<Option<Blob>>) -> Vec<(Shown, Blob)> {
+    let (mut lent, mut found) = (lent.into_iter(), Vec::new());
+    wanted.retain(|shown| {
+        let bytes = lent.next().flatten().filter(|it| shown.matches(it));
+        let body = bytes.map(|it| cacheable(shown, it)).filter(|it| !it.uncached);
+        body.map(|it| found.push((*shown, it.bytes))).is_none()
+    });
+    found
 }
 
 impl Request for Borrow {
     const NAME: &'static str = "borrow bodies";
-    /// What is left out is not there. `None` means "try later".
-    type Reply = Option<Vec<Body>>;
+    /// Each in its place, if it is there. `None` means "try later".
+    type Reply = Option<Vec<Option<Blob>>>;
 }
 
 /// Asks a replica which of a shard's bodies it has gained late. Each round of borrowing begins with it.
@@ -97,12 +138,9 @@ impl Bodies {
         })
     }
 
-    pub(super) async fn lend(self: Arc<Self>, borrow: Borrow) -> Option<Vec<Body>> {
-        let Borrow {
-            origin,
-            seq,
-            mut wanted,
-        } = borrow;
+    pub(super) async fn lend(self: Arc<Self>, borrow: Borrow) -> Option<Vec<Option<Blob>>> {
+        let (origin, seq) = (borrow.origin, borrow.seq);
+        let wanted: Vec<Name> = postcard::from_bytes(&borrow.wanted).ok()?;
         {
             let ward = self.ward(origin.shard)?;
             let mut marks = ward.marks.lock();
@@ -110,12 +148,22 @@ impl Bodies {
             *asked_to = seq.max(*asked_to);
         }
         // First, since a body moves from there to the shelf.
-        let waiting = self.waiting(&mut wanted).into_iter();
-        let mut lent = Vec::from_iter(waiting.map(|(shown, bytes)| cacheable(&shown, bytes)));
-        let lend = move |this: &Self| this.held(origin, &wanted);
-        let held = self.read(Line::Upkeep, lend).await.ok()??;
-        lent.extend(held.into_iter().map(|(_, body)| body));
-        Some(lent)
+        let waiting = self.transit.peek(wanted.iter().map(|it| &it.version));
+        let lend = move |this: &Self| {
+            let sizes = wanted.iter().map(|it| it.size);
+            this.with_shelves(origin, sizes, |[records, parts]| {
+                let find = |(name, waiting): (&Name, _)| {
+                    let shelf = if name.is_part { parts } else { records };
+                    let bytes = match waiting {
+                        Some((bytes, false)) if !name.is_part => bytes,
+                        _ => Blob(shelf.get(&name.cached_as.unwrap_or(name.version))?),
+                    };
+                    (bytes.len() == name.size as usize).then_some(bytes)
+                };
+                wanted.iter().zip(waiting).map(find).collect()
+            })
+        };
+        self.read(Line::Upkeep, lend).await.ok()?
     }
 
     /// Takes from `wanted` the records that are in transit here and may be cached, and gives them.
@@ -135,17 +183,28 @@ impl Bodies {
     /// Those of `wanted` that are cached here, unless that cannot be told now.
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
-        let size_bytes: usize = wanted.iter().map(|it| it.size as usize).sum();
+        self.with_shelves(origin, wanted.iter().map(|it| it.size), |shelves| {
+            let find = |shown: &Shown| {
+                let shelf = &shelves[usize::from(shown.part.is_some())];
+                let bytes = (shelf.get(&parts::cached_as(shown))).filter(|it| shown.matches(it));
+                Some((*shown, cacheable(shown, Blob(bytes?))))
+            };
+            wanted.iter().filter_map(find).collect()
+        })
+    }
+
+    /// Reads bodies of these `sizes`, unless they are too large, or a miss would prove nothing.
+    fn with_shelves<T>(
+        &self,
+        origin: Origin,
+        sizes: impl Iterator<Item = u32>,
+        read: impl FnOnce(&[Arc<Shelf>; 2]) -> T,
+    ) -> Option<T> {
+        let size_bytes: usize = sizes.map(|it| it as usize).sum();
         let is_sure = || self.is_in(origin.epoch) && self.is_indexed(origin.shard);
         (size_bytes <= REQUEST_BYTES && is_sure()).then_some(())?;
-        let shelves = self.shelves(origin.shard).ok()?;
-        let find = |shown: &Shown| {
-            let bytes = shelves[usize::from(shown.part.is_some())].get(&parts::cached_as(shown));
-            let bytes = Blob(bytes.filter(|it| shown.matches(it))?);
-            Some((*shown, cacheable(shown, bytes)))
-        };
-        let held = wanted.iter().filter_map(find).collect();
-        is_sure().then_some(held)
+        let read = read(&self.shelves(origin.shard).ok()?);
+        is_sure().then_some(read)
     }
 }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use futures_util::future::join_all;
 use hearth_client::count;
 use hearth_core::backoff::Backoff;
@@ -23,9 +23,8 @@ use hearth_replica::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::compare::STEP_ENTRIES;
-use super::fetch::genuine;
 use super::forgone::Forgone;
-use super::lending::{Borrow, WhatIsNew};
+use super::lending::{Borrow, WhatIsNew, take_lent};
 use super::marks::{GainsRead, Seqs};
 use super::ward::Ward;
 use super::{Bodies, Origin, Shown, TEND_PERIOD};
@@ -341,33 +340,26 @@ impl Mender {
     }
 
     /// Caches those of `lacking` that wait here in transit, or that any fellow has, and names the others.
-    #[expect(clippy::indexing_slicing, reason = "it was just seen")]
     async fn borrow(
         &mut self,
         round: u64,
         origin: Origin,
         mut lacking: Vec<(Seq, Shown)>,
     ) -> Option<HashSet<BodyRef>> {
-        let mut borrow = Borrow {
-            origin,
-            seq: lacking.iter().map(|(seq, _)| *seq).max()?,
-            wanted: lacking.iter().map(|(_, shown)| *shown).collect(),
-        };
-        let mut found = self.bodies.waiting(&mut borrow.wanted);
+        let seq = lacking.iter().map(|(seq, _)| *seq).max()?;
+        let mut wanted = Vec::from_iter(lacking.iter().map(|(_, shown)| *shown));
+        let mut found = self.bodies.waiting(&mut wanted);
         for node in Vec::from_iter(self.present.keys().copied()) {
-            if borrow.wanted.is_empty() {
+            if wanted.is_empty() {
                 break;
             }
-            let Some(Some(lent)) = self.bodies.ask_fellow(node, &borrow).await else {
-                self.present.remove(&node);
-                continue;
-            };
-            let mut lent: HashMap<_, _> = genuine(&borrow.wanted, lent).collect();
-            lent.retain(|_, body| !body.uncached);
-            let came = (borrow.wanted).extract_if(.., |it| lent.contains_key(&it.reference));
-            found.extend(came.map(|it| (it, lent[&it.reference].bytes.clone())));
+            let borrow = Borrow::new(origin, seq, &wanted);
+            match self.bodies.ask_fellow(node, &borrow).await.flatten() {
+                Some(lent) => found.extend(take_lent(&mut wanted, lent)),
+                None => _ = self.present.remove(&node),
+            }
         }
-        let left = HashSet::from_iter(borrow.wanted.iter().map(|it| it.reference));
+        let left = HashSet::from_iter(wanted.iter().map(|it| it.reference));
         lacking.retain(|(_, shown)| left.contains(&shown.reference));
         for node in Vec::from_iter(self.present.keys().copied()) {
             let asked = (self.bodies).borrow_pins(node, (&self.ward, origin.group), &lacking);
@@ -376,7 +368,7 @@ impl Mender {
             }
         }
         if self.ward.marks_in(round)?.asks_owners_since.is_some() {
-            self.ask_owners(origin, borrow.wanted).await;
+            self.ask_owners(origin, wanted).await;
         } else {
             let filled = self.present.iter().filter(|(_, (_, is_filled))| *is_filled);
             let filled = Vec::from_iter(filled.map(|(node, _)| *node));
