@@ -18,9 +18,9 @@ pub(super) struct Knocks {
 
 impl Knocks {
     /// When to knock, for a ping that was sent at `ping_ms` and is overdue from `overdue_ms`. After each knock that
-    /// is answered, the silence must last as long again.
+    /// is answered, the silence must last twice as long again.
     pub(super) fn due_ms(&self, ping_ms: u64, overdue_ms: u64) -> Option<u64> {
-        let again_ms = self.last_ms + self.last_ms.saturating_sub(ping_ms);
+        let again_ms = self.last_ms + 2 * self.last_ms.saturating_sub(ping_ms);
         self.open.is_none().then_some(overdue_ms.max(again_ms))
     }
 

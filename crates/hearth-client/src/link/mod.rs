@@ -910,7 +910,10 @@ mod tests {
 
     #[test]
     fn a_troubled_client_leaves_a_lost_zone_within_two_seconds() {
-        for (servers, seed) in [3, 12, 30].into_iter().flat_map(|it| (0..40).map(move |n| (it, n))) {
+        for (servers, seed) in [3, 12, 30]
+            .into_iter()
+            .flat_map(|it| (0..40).map(move |n| (it, n)))
+        {
             let (waited_ms, _) = move_ms(servers, seed, |server| server % 3 != 0);
             assert!(waited_ms < 1_800, "{servers}, seed {seed}: {waited_ms}");
         }

@@ -654,8 +654,11 @@ impl<'a> Board<'a> {
             let slowness = (self.catalog.slowness(from) + self.catalog.slowness(to)) / 2;
             let (cost, heat) = (weight * slowness / USUAL_PERCENT, self.heat(shard));
             let gain = gain(self.burden(from), self.burden(to), cost, margin)?;
-            (heat < HOT || self.heat_burden(to, heat) <= self.heat_burden(from, 0))
-                .then_some((gain, Reverse(shard), to))
+            (heat < HOT || self.heat_burden(to, heat) <= self.heat_burden(from, 0)).then_some((
+                gain,
+                Reverse(shard),
+                to,
+            ))
         });
         let (_, Reverse(shard), to) = worthwhile.max()?;
         self.pass_lead(shard, to);

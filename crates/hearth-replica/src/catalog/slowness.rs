@@ -1,7 +1,7 @@
 //! Finding the nodes on which the same work takes longer, so that they can be given fewer shards to lead.
 //!
-//! A shard's replicas decide the same commands. So the time that each takes over them compares their machines, with
-//! whatever their hosts and neighbours take from them, and however unevenly the load falls. A node's *slowness* is
+//! A shard's replicas decide the same commands. So the processor time that each takes over them compares their
+//! machines, once what their hosts steal is added, however unevenly the load falls. A node's *slowness* is
 //! its time as a percentage of the quickest other replica's. It is kept in the catalog. It rises within seconds and
 //! falls only after minutes, each by a wide margin, so that leads do not go to and fro. `journal/slow-nodes.md` has
 //! the figures.
@@ -29,7 +29,7 @@ const LEAST_COMMANDS: u64 = 200;
 pub struct Effort {
     /// How many.
     pub commands: u64,
-    /// How long they took in all, by the wall clock.
+    /// Their processor time in all, with its share of what the machine's host has stolen.
     pub took_us: u64,
 }
 
@@ -53,6 +53,7 @@ pub struct Samples(BTreeMap<NodeId, VecDeque<u64>>);
 impl Samples {
     /// Takes one second's efforts, and gives the changes of slowness that are due.
     pub fn take(&mut self, catalog: &Catalog, efforts: &Efforts) -> Vec<Change> {
+        tracing::debug!(samples = ?Vec::from_iter(compare(efforts)), "compared the nodes' times");
         let rate = |(node, percent)| {
             let samples = self.0.entry(node).or_default();
             samples.truncate(SAMPLES.1 - 1);
@@ -95,7 +96,8 @@ fn rating(samples: &VecDeque<u64>, present: u64) -> Option<u64> {
         true => USUAL_PERCENT,
         false => percent.min(SLOW_PERCENT.1),
     };
-    let higher = (quartile(SAMPLES.0, 1).map(rounded)).filter(|it| 100 * it >= STEP_PERCENT * present);
+    let higher =
+        (quartile(SAMPLES.0, 1).map(rounded)).filter(|it| 100 * it >= STEP_PERCENT * present);
     let lower = quartile(SAMPLES.1, 3).filter(|it| STEP_PERCENT * it <= 100 * present);
     higher.or(lower.map(rounded)).filter(|it| *it != present)
 }

@@ -158,7 +158,10 @@ impl Peers {
 
     /// Whether the line to every present peer stays slow, while one of them reaches another quickly.
     pub(super) fn are_all_far_off(&self, now_ms: u64) -> bool {
-        let near = || self.active().filter(|(_, peer)| peer.tie.near_since_ms().is_some());
+        let near = || {
+            self.active()
+                .filter(|(_, peer)| peer.tie.near_since_ms().is_some())
+        };
         let trips = || near().filter_map(|(node, _)| Some((node, self.trip(node, now_ms)?)));
         let is_near_another = |trip: &Trip| {
             let within_ms = rival_ms(trip.took_ms);

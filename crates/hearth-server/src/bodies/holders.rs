@@ -148,7 +148,12 @@ impl Holders {
 
     /// The offers of a member's bodies, newest first. One with a bad pass is dropped.
     pub(super) fn offers(&self, member: &Did) -> Vec<Offer> {
-        let offers = self.by_member.lock().get(member).cloned().unwrap_or_default();
+        let offers = self
+            .by_member
+            .lock()
+            .get(member)
+            .cloned()
+            .unwrap_or_default();
         let good = offers.into_iter().rev().filter(|offer| {
             let is_good = (offer.holder.verify)(&offer.pass);
             if !is_good {

@@ -68,7 +68,9 @@ pub(super) fn take_lent(wanted: &mut Vec<Shown>, lent: Vec<Option<Blob>>) -> Vec
     let (mut lent, mut found) = (lent.into_iter(), Vec::new());
     wanted.retain(|shown| {
         let bytes = lent.next().flatten().filter(|it| shown.matches(it));
-        let body = bytes.map(|it| cacheable(shown, it)).filter(|it| !it.uncached);
+        let body = bytes
+            .map(|it| cacheable(shown, it))
+            .filter(|it| !it.uncached);
         body.map(|it| found.push((*shown, it.bytes))).is_none()
     });
     found

@@ -43,7 +43,13 @@ impl Key {
     }
 
     pub(super) fn of_digest(digest: &Hash) -> Self {
-        Self(digest.0.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)) >> 1)
+        Self(
+            digest
+                .0
+                .first_chunk()
+                .map_or(0, |it| u64::from_le_bytes(*it))
+                >> 1,
+        )
     }
 }
 
@@ -280,7 +286,10 @@ pub(super) async fn look_up(node: &Node, group: GroupId, wanted: &[Shown]) -> Op
     for Shown { reference, .. } in wanted {
         let member = Key::of_member(&reference.uri.owner);
         for key in [member, Key::of_digest(&reference.digest(group))] {
-            questions.entry(registrars.for_key(key)).or_default().push(key);
+            questions
+                .entry(registrars.for_key(key))
+                .or_default()
+                .push(key);
         }
     }
     let can_answer = |to: &NodeId| *to == node.id() || peers.is_heard(*to);
@@ -297,6 +306,9 @@ pub(super) async fn look_up(node: &Node, group: GroupId, wanted: &[Shown]) -> Op
             () = peers.until_quiet(to), if to != node.id() => None,
         }
     };
-    let answers: Option<Vec<_>> = join_all(questions.into_iter().map(ask)).await.into_iter().collect();
+    let answers: Option<Vec<_>> = join_all(questions.into_iter().map(ask))
+        .await
+        .into_iter()
+        .collect();
     Some(answers?.concat())
 }

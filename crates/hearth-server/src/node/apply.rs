@@ -15,7 +15,7 @@ use super::Node;
 use super::agenda::{Agenda, is_live_command};
 use super::driver::{Waiter, Work};
 use super::herald::Herald;
-use super::pressure::Gauge;
+use super::pressure::{Gauge, thread_time};
 use super::proposal::{Addition, Fate, Origin, Replies};
 use super::strangers::Strangers;
 use crate::node::attest;
@@ -107,7 +107,7 @@ impl Applier {
     }
 
     fn perform(&self, work: Work, replies: &mut Replies, pause: Pause) -> anyhow::Result<()> {
-        let began = is_live_command(&work).then(Instant::now);
+        let began = is_live_command(&work).then(thread_time);
         let Work {
             shard,
             task,
@@ -126,8 +126,9 @@ impl Applier {
             }
         };
         let outcome = (self.node.machine).run_helped(shard, task, &helper, pause)?;
-        if let Some(took) = began.map(|at| at.elapsed()) {
-            self.herald.announce(|observer| observer.decided(shard, took));
+        if let Some(took) = began.map(|at| thread_time().saturating_sub(at)) {
+            self.herald
+                .announce(|observer| observer.decided(shard, took));
         }
         match (outcome, waiter) {
             (Outcome::Applied(applied), waiter) => {

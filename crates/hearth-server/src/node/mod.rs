@@ -94,7 +94,7 @@ pub trait Observer: Send + Sync {
     /// In place of that, a replica that is catching up stores results that it cannot check yet.
     /// Nobody may be told of them, but what they withdraw must not outlast them.
     fn replayed(&self, shard: ShardId, applied: &Applied) {}
-    /// The machine took this long to decide a live command, whose results may not count yet.
+    /// The machine took this much processor time to decide a live command, whose results may not count yet.
     fn decided(&self, shard: ShardId, took: std::time::Duration) {}
     /// What this node has of the texts of a command that it proposed, and has just applied.
     fn intake(&self, shard: ShardId, applied: &Applied) -> Option<proposal::Intake> {

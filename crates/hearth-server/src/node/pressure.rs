@@ -167,6 +167,12 @@ fn processor_time() -> Duration {
     time.try_into().unwrap_or_default()
 }
 
+/// The processor time of this thread.
+pub(super) fn thread_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// Measures one apply thread's work.
 pub(super) struct Gauge<'a> {
     pressure: &'a Pressure,

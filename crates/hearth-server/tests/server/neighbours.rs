@@ -45,26 +45,27 @@ async fn an_owner_on_a_far_node_is_found_without_asking_all_and_while_registrars
         let text = async || body(cluster, 1, group, seq, reference).await;
         assert_eq!(&*eventually("the text comes", text).await, TEXT);
     };
-    let asked = async |cluster: &Cluster| {
-        let metrics = cluster.admin_text(1, "/metrics").await;
-        let count = |line: &str| line.strip_prefix(ASKED)?.trim().parse::<u64>().ok();
-        metrics.lines().find_map(count).unwrap_or(0)
+    let asked = || {
+        (hearth_client::counts::all()
+            .get("bodies_asked_of_nodes")
+            .copied())
+        .unwrap_or(0)
     };
     let story = async {
         let is_cheap = async |cluster: &Cluster| {
-            let before = asked(cluster).await;
+            let before = asked();
             read(cluster).await;
             // The two other replicas, and the owner's node.
-            (asked(cluster).await == before + 3).then_some(())
+            (asked() == before + 3).then_some(())
         };
         eventually("three are asked", async || is_cheap(&cluster).await).await;
         // The group is on nodes 1, 5 and 9.
         let others = [2, 3, 4, 6, 7, 8, 10, 11];
         others.iter().for_each(|node| cluster.kill(*node));
         eventually("it is read anew", async || {
-            let before = asked(&cluster).await;
+            let before = asked();
             read(&cluster).await;
-            (asked(&cluster).await > before).then_some(())
+            (asked() > before).then_some(())
         })
         .await;
         others.iter().for_each(|node| cluster.start_node(*node));

@@ -90,6 +90,34 @@ impl World {
         }
     }
 
+    fn led(&self, node: NodeId) -> usize {
+        let placements = self.catalog.placements().values();
+        placements.filter(|it| it.nodes[0] == node).count()
+    }
+
+    /// Runs for so many seconds, in which a command takes each node `took_us`. Says how often a slowness changed.
+    fn work(
+        &mut self,
+        samples: &mut Samples,
+        seconds: u64,
+        took_us: impl Fn(u64, NodeId) -> u64,
+    ) -> usize {
+        let second = |second| {
+            let effort = |node: &NodeId| {
+                let (commands, took_us) = (30, 30 * took_us(second, *node));
+                (*node, Effort { commands, took_us })
+            };
+            let placements = self.catalog.placements().iter();
+            let efforts =
+                placements.map(|(shard, it)| (*shard, it.nodes.iter().map(effort).collect()));
+            let changes = samples.take(&self.catalog, &efforts.collect());
+            (changes.iter().cloned()).for_each(|it| self.catalog.apply(it));
+            assert_eq!(self.settle(), 0);
+            changes.len()
+        };
+        (0..seconds).map(second).sum()
+    }
+
     fn is_in_three_zones(&self) -> bool {
         self.catalog.placements().values().all(|placement| {
             let nodes = placement.nodes.iter();
@@ -604,4 +632,53 @@ fn with_fewer_replicas_no_only_copy_is_left_on_a_disk_that_is_full_or_stalled() 
         world.settle();
         assert_eq!(world.held(NodeId(2)), 0);
     }
+}
+
+#[test]
+fn a_slow_node_gives_up_most_leads_in_seconds_and_gets_them_back_minutes_after_it_is_quick() {
+    for nodes in [3, 9, 30] {
+        let (mut world, slow) = (World::new(&["a", "b", "c"].repeat(nodes / 3), 3), NodeId(2));
+        let (usual, samples) = (world.led(slow), &mut Samples::default());
+        // Its host takes more in some seconds than in others.
+        let wavering = |second: u64, node| {
+            if node == slow {
+                90 + second * 7 % 30
+            } else {
+                50
+            }
+        };
+        assert_eq!(world.work(samples, 10, wavering), 1);
+        let few = world.led(slow);
+        assert!(3 * few <= usual, "{few} of {usual}");
+        assert_eq!(world.work(samples, 400, wavering), 0);
+        assert_eq!(world.work(samples, 60, |_, _| 50), 0);
+        assert_eq!(world.led(slow), few);
+        assert_eq!(world.work(samples, 120, |_, _| 50), 1);
+        assert!(world.led(slow) + 1 >= usual);
+    }
+}
+
+#[test]
+fn neither_small_differences_nor_short_spells_make_a_node_slow() {
+    let (mut world, samples) = (World::new(&["a", "b", "c"], 3), &mut Samples::default());
+    let took_us = |second, node: NodeId| match second / 5 % 3 == u64::from(node.0) {
+        true => 500,
+        false => 40 + 8 * u64::from(node.0),
+    };
+    assert_eq!(world.work(samples, 200, took_us), 0);
+}
+
+#[test]
+fn hot_shards_are_led_by_different_nodes_and_not_by_a_slow_one() {
+    let mut world = World::new(&["a", "b", "c"], 3);
+    let hot = [ShardId(0), ShardId(3)];
+    let leaders = |world: &World| hot.map(|it| world.catalog.placements()[&it].nodes[0]);
+    assert_eq!(leaders(&world), [NodeId(1); 2]);
+    world.outlook.heats = hot.map(|it| (it, 4_000)).into();
+    world.settle();
+    let [first, second] = leaders(&world);
+    assert_ne!(first, second);
+    world.catalog.apply(Change::Rate(first, 170));
+    world.settle();
+    assert!(!leaders(&world).contains(&first) && leaders(&world)[1] == second);
 }

@@ -235,7 +235,11 @@ impl Node {
         regular.extend(other.and_then(|turn| {
             let linked = self.peers.linked_on(Lane::Quick);
             let place = turn.checked_rem(linked.len() as u64)?;
-            let turns = linked.iter().cycle().skip(place as usize).take(linked.len());
+            let turns = linked
+                .iter()
+                .cycle()
+                .skip(place as usize)
+                .take(linked.len());
             turns.copied().find(|it| self.peers.is_heard(*it))
         }));
         for peer in &regular {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hearth_replica::catalog::{CALL_OFF_S, Catalog, Effort, Efforts, FolderName, Health, Outlook, Progress};
+use hearth_replica::catalog::{
+    CALL_OFF_S, Catalog, Effort, Efforts, FolderName, Health, Outlook, Progress,
+};
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;

@@ -13,6 +13,7 @@ use hearth_replica::catalog::{Effort, MAX_SHARDS};
 use hearth_replica::machine::Applied;
 use parking_lot::Mutex;
 
+use super::steal::Ticks;
 use crate::node::Observer;
 
 const WINDOW_S: u64 = 30;
@@ -49,6 +50,8 @@ struct Past {
     live: VecDeque<Vec<u64>>,
     /// All edits in each of the last seconds.
     totals: [u64; RATE_S],
+    /// The machine's ticks as each of the last seconds began or ended.
+    ticks: [Ticks; 1 + EFFORT_S],
 }
 
 impl Observer for Meter {
@@ -110,6 +113,8 @@ impl Meter {
             past.windows.push_front(vec![0; self.edits.len()]);
         }
         past.seconds += 1;
+        past.ticks.rotate_right(1);
+        past.ticks[0] = Ticks::read();
         let live = self.live.iter().map(|it| it.swap(0, Ordering::Relaxed));
         past.live.truncate(HEAT_S - 1);
         past.live.push_front(live.collect());
@@ -131,13 +136,15 @@ impl Meter {
         (self.past.lock().totals.iter().sum::<u64>()).div_ceil(RATE_S as u64)
     }
 
-    /// The effort of each shard that has had live commands in the last few seconds.
+    /// The effort of each shard that has had live commands in the last few seconds, with the time that was stolen.
     pub(super) fn efforts(&self) -> Vec<(ShardId, Effort)> {
+        let [last, .., first] = self.past.lock().ticks;
+        let percent = last.stretch_percent(first);
         let mut sums = BTreeMap::<ShardId, Effort>::new();
         for (shard, effort) in self.efforts.lock().iter().skip(1).flatten() {
             let sum = sums.entry(*shard).or_default();
             sum.commands += effort.commands;
-            sum.took_us += effort.took_us;
+            sum.took_us += effort.took_us * percent / 100;
         }
         Vec::from_iter(sums)
     }

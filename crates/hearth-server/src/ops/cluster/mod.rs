@@ -12,6 +12,7 @@ mod join;
 mod layout;
 mod load;
 pub(crate) mod numbers;
+mod steal;
 mod steward;
 
 pub(crate) use guide::Guide;

@@ -46,6 +46,9 @@ impl Shelf {
         let _files = self.files.lock();
         let mut numbers = self.numbers_of(|it| it.file.is_some());
         numbers.extend(self.state.lock().opened.keys());
+        if numbers.is_empty() {
+            return;
+        }
         let names = match self.disk.list() {
             Ok(names) => names,
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
