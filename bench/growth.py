@@ -2,9 +2,9 @@
 """Shows whether a node's work grows with its cluster: growth.py 12 100
 
 Each size runs as processes on this machine, with the same load for each node. It is first idle, and
-then takes live edits while some readers watch. An edit's cost is what the nodes spend above the idle
-rate. Packets are all that pass the loopback device of the run's own network namespace, so those of
-clients and TCP's acknowledgments count too. A row says nothing if the machine's cores ran out.
+then takes live edits while some readers watch. An edit's cost is what the nodes spend above the
+idle rate. Packets are all that pass the loopback device of the run's own network namespace, so
+those of clients and TCP's acknowledgments count too. A row says nothing if the cores ran out.
 """
 
 import argparse
