@@ -111,3 +111,4 @@ So the next step is on the nodes' sockets: reports of audiences, guests and hold
 Relays now keep most of a crowd's routine calls from the nodes, and backlog keeps a least window on a late host. One machine holds only half of the network, so this takes the same 23 machines, and one more for the tool's planner.
 
 1. Does every edit of the whole network now get its verdict, and does every view settle? What is full first?
+2. In that run every thread, on every machine, waited for a core three times as long as it ran, beside idle cores. Is that the virtual machines' doing? Three machines of four cores answer that in a minute, with a small program that only passes work among threads.
