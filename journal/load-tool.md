@@ -120,3 +120,24 @@ All are in `worker/transit/system.rs`, and all are sound: the lengths are those 
 **Three should go.** The `nix` crate has `ReceiveTimestampns` and a safe `recvmsg`, and it was turned down only to save one rebuild. The fourth registers the timer, for which Tokio 1.55 has deprecated its safe call.
 
 The kernel's time is that of the last packet read, on the wall clock. So a step of that clock, or a lost packet that is sent again after later ones, can shorten one delay by up to its half of the round trip. Neither happens on a quiet loopback.
+
+## Changes to what is measured, for runs on many machines
+
+No workload's load or limit changed, and no check was dropped. These are all the changes that can move a figure or a result.
+
+| Change | Effect |
+|---|---|
+| Idle connected servers have a lane of their own, which shares a worker's spare time evenly with servers that have backlog. Before, they queued behind every backlog. | On a full worker, `notice_ms` and `erase_ms` should fall, and `drain_ms` and a storm's `join_ms` may move either way. Live edits still go first. On four full cores, 6,786 turns had waited over 5 s. |
+| The longest wait in a lane is reported as `turn_lag_ms`, and over 500 ms it is named as the tool's lag. | It was part of those figures, and was measured nowhere. Nothing is subtracted. |
+| Moving in may take as long as it makes progress, where it had 600 s. Readers had 120 s in all, and now have 120 s without progress. | It is before time 0. A run that stalls now fails after 120 s. |
+| With `fleet`, every copy's texts are looked for on the nodes' disks, and one eviction excuses one text among all copies. | Stricter: only the first copy's were. |
+| A copy goes on with two thirds of its workers if the rest are 30 s late. | The same operations are sent from fewer machines. The report has `absent_workers`, and the run can pass. |
+| If a plan's node is not ready at the end, logs are read from the other replicas. | The run is incomplete, as before, but the promises are now checked. |
+| `gather` says `INCOMPLETE` if any report is. | It said `FAIL`. Neither passes. A file without a result matters only if a machine's result is then missing. |
+| Faults and the servers' gauges go on until every copy has settled, and `dials_per_s` counts only seconds in which the copy had workers. | The last phase of the first copy's report can be longer. The dials get no empty seconds from it. |
+| A fault that the operator makes is looked for as a silence or a restart of each machine's steward. | It excuses nothing. If it is not seen, the run is incomplete. It is accepted within 45 s of its time, and reported at the time seen. |
+| `--share-relays` is off by default. | With it, the plan and not the host keeps each copy on its own relays. A figure from such a run must say so. |
+| On several machines, `work_by_second` has one row for all workers, and one for all relays if there are over 16. Threads' times are whole microseconds. | Totals and phases are computed first, and do not change. |
+| `orders.late_by_*` counts live orders that reached a worker after their time. | New. It tells the planner's lag from a worker's. |
+
+We left the planner's 25 ms lead alone. A longer one would hide slow links to workers, but every reaction and retraction would then aim at an older post, which is a change of load.
