@@ -31,3 +31,51 @@ It has not been run on separate machines, or through `ssh`. The servers' figures
 Percentiles cannot be averaged, so each copy hands the first its histograms for each second, once all have finished checking. Sending them to every copy, as with the other results, would grow with the square of the copies.
 
 A machine that was killed already closed its sockets. One that went silent left the others waiting for good, so the run's sockets now have TCP's keep-alive. A test kills a load machine; none silences one.
+
+## Ten copies on a thousand machines
+
+Such a run can be afforded once, so we read the tool for what would waste it. Nobody had run more than two copies.
+
+| What we found | What it does now |
+|---|---|
+| If the first copy lost any worker, it checked what it had and ended. That ended the stewards, and so the servers, under the other nine. The documents said that only its first machine mattered. | A copy that stops, or cannot load, stays until all have ended. The first goes on making the faults. |
+| A coordinator waited for its last worker for good. | It goes on with two thirds of them. |
+| Workers were greeted in turn, with 50 round trips each, and one silent caller cost 10 s. | Each is greeted on its own thread. |
+| Every load machine asked every node whether it was ready, 20 times a second until it was. | Only the ten coordinators do. |
+| Moving in had 600 s. | It has two minutes from its last progress. |
+| Only the first copy's texts were looked for. | All hand theirs to the first, which has the nodes' lists. |
+| One lost node left no promise checked, and all copies asked node 1 where their groups were. | Logs are read from the replicas that are ready, and each copy asks another node. |
+| A report had 13.6 MB of rows for single processes and seconds, most of them for workers. | Workers share a row, and so do relays if there are many. |
+| Nothing was printed for eight minutes. | A line comes every ten seconds. |
+
+We kept the first coordinator as the chair, and did not build a process apart from all copies. It would remove one case, a first copy that cannot found its groups, and would still be one machine whose loss ends the run.
+Each copy is planned and checked on its own machine, so the chair's work grows only with the servers, and with the texts at the end.
+
+### Faults from outside
+
+A real power cut takes the steward with it, and a real partition cuts its call. The hard part is that whoever makes them must know time 0, which follows a loading of unknown length.
+
+| Design | Finding |
+|---|---|
+| The plan names time 0 | Not built. A guess that is safe leaves a thousand machines idle for minutes. |
+| Time 0 is announced a minute ahead | Not built. It costs that minute, and the operator must still do arithmetic against a clock. |
+| **The run holds until a signal, which the operator's own schedule sends first** | Chosen. The schedule's times then count from time 0, however late it is started. |
+
+The tool cannot know that such a fault was made, and a run without it would pass more easily. So it looks for each in the stewards' silences, and is incomplete if one is missing.
+It takes no outage from them, since it cannot be sure when they held.
+
+### Where the tool's own delay came from
+
+In the run of `a733125f` on 23 machines, live edits left the tool 0.5 ms late at the median, 189 ms at p99 and 1.0 s at worst. Timed readers were 32 ms late at p99.
+Visible p99 was 2.6 to 5.5 s, so the tool was under a tenth of it, but more than the whole limit of 125 ms. No worker was full: their clients' threads ran for 0.1 to 0.7 of each second.
+The coordinator shared its machine with eight workers, and its threads waited 205 s for a core to run for 60. So it may now have a machine with no workers. The report also tells late orders from late workers, and names the machines that lagged most.
+A profile of workers in a storm, with a tenth of the network on four cores, was flat: 0.43 of their time went to checking and applying frames as real clients do, and 0.04 to the added round trip.
+
+One delay was hidden. Idle servers queued behind every backlog on their worker, and that wait was in `notice_ms` and `erase_ms` but in no figure of the tool's own. [It is now shorter, and reported](load-tool.md#changes-to-what-is-measured-for-runs-on-many-machines).
+
+### Wrong guesses in the rehearsals
+
+Each machine of a rehearsal is a network namespace, and all share four cores. Three tries with 270 to 296 machines never finished loading, and we blamed the 30 nodes. With six it was no better.
+A profile showed that 79% of the time was the tool's: a worker that adds a round trip looks at its sockets 500 times a second, which is nothing on a machine of its own. Large rehearsals add no round trip.
+
+We also reported a broken promise that was none. Two tests left edits without verdicts, because we had rebuilt the tool and not the server beside it, across a change of the protocol.

@@ -39,6 +39,9 @@ pub use self::texts::TextCensus;
 pub(crate) use self::texts::{GroupTexts, Holdings, Owner, Text};
 pub use self::trail::Trail;
 
+/// A small group's check is mostly waiting for its logs, so a small machine has more threads than cores.
+const LEAST_THREADS: usize = 8;
+
 /// The groups' final logs. It is called from several threads at once, none of them async.
 pub trait Logs: Sync {
     /// The nodes to read `group` from.
@@ -96,7 +99,7 @@ pub fn check(
     };
     thread::scope(|scope| {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(work)).collect();
+        let threads: Vec<_> = (0..cores.max(LEAST_THREADS)).map(|_| scope.spawn(work)).collect();
         let mut report = Report::default();
         for thread in threads {
             report.merge(thread.join().expect("the checker does not panic")?);
