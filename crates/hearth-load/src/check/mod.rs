@@ -99,7 +99,9 @@ pub fn check(
     };
     thread::scope(|scope| {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads: Vec<_> = (0..cores.max(LEAST_THREADS)).map(|_| scope.spawn(work)).collect();
+        let threads: Vec<_> = (0..cores.max(LEAST_THREADS))
+            .map(|_| scope.spawn(work))
+            .collect();
         let mut report = Report::default();
         for thread in threads {
             report.merge(thread.join().expect("the checker does not panic")?);

@@ -86,6 +86,18 @@ pub(crate) fn send(socket: &mut impl Write, message: &impl Serialize) -> Result<
     Ok(socket.write_all(&buffer)?)
 }
 
+/// Takes the first message off `bytes`, if all of it is there.
+pub(crate) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<Option<T>> {
+    let whole = bytes
+        .split_first_chunk()
+        .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize));
+    let Some((message, rest)) = whole else {
+        return Ok(None);
+    };
+    *bytes = rest;
+    Ok(Some(postcard::from_bytes(message)?))
+}
+
 pub(crate) fn receive<T: DeserializeOwned>(socket: &mut impl Read) -> Result<T> {
     let mut length = [0; 4];
     socket.read_exact(&mut length)?;

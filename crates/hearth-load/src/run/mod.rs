@@ -347,7 +347,7 @@ impl<'a> Run<'a> {
             .iter()
             .map(|recruit| recruit.round_trip)
             .fold(self.clock_error, Micros::max);
-        let crew = Crew::new(recruits, staffing.homes, &history);
+        let crew = Crew::new(recruits, staffing.homes, &history)?;
         self.histories.push(history);
         // A run that is not pinned shares its machine, and its times mean little.
         let set_aside_bytes = match self.cores.pinned() && !self.options.outside.scale {
