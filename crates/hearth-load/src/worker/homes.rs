@@ -18,8 +18,10 @@ use crate::population::{Home, People};
 /// Connections that the tool itself keeps, for untimed operations.
 const PORTERS: u32 = 4;
 
-/// How many connected servers get their first views at once, before time 0.
-const MOVING_IN: usize = 256;
+/// How many connected servers get their first views at once, before time 0: on all workers together, and on one.
+/// Those of one worker that begin together cannot borrow each other's views, so more would only add to the nodes' work.
+const MOVING_IN_ALL: usize = 8192;
+const MOVING_IN: [usize; 2] = [32, 256];
 
 type Handle = Rc<RefCell<PersonalServer>>;
 
@@ -70,7 +72,9 @@ impl Homes {
             .iter()
             .filter(|it| !it.borrow().is_loading())
             .count();
-        while self.moving_in.len() < MOVING_IN + waiting
+        let own = self.homes.len() + self.newcomers.len();
+        let at_once = MOVING_IN_ALL * own / self.people.home_count();
+        while self.moving_in.len() < at_once.clamp(MOVING_IN[0], MOVING_IN[1]) + waiting
             && let Some((home, residence)) = self.newcomers.pop()
         {
             let home = Rc::clone(self.home(home));
