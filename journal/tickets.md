@@ -7,12 +7,12 @@ One of three nodes is dead. A second is shut down cleanly and rebooted. Two repl
 
 ## The rule
 
-B stops while a shard needs it for a majority. The other voters of its shards that it hears are the *holders*, and the rest are *absent*. The code is `consensus/ticket.rs`.
+B stops while a shard needs it for a majority. The other nodes that it hears are the *holders*, and the rest are *absent*. The code is `consensus/ticket.rs`.
 
-1. B asks each holder for a random number, and names the absent. A holder keeps its number in memory, for ten minutes by its own clocks.
+1. B asks each holder for a random number, and names all the holders. A holder keeps its number in memory, for ten minutes by its own clocks.
 2. B stores the numbers in one job of its log, and starts no job after that. It confirms no directive or revocation from then on.
 3. A start from a disk with a ticket takes no part, and confirms nothing, until a holder has answered or ten minutes have passed. It shows each holder its number, with a random *claim*.
-4. A holder grants one claim, and only if it has heard no other start of B and none of the absent.
+4. A holder grants one claim, and only if it has heard no other start of B, and no node but the holders.
 5. If all grant it, B keeps its Raft identities. Otherwise it goes on as it did before tickets.
 
 ## The safety argument
@@ -21,7 +21,7 @@ A start that all holders grant has all that B ever acknowledged.
 
 - The stopping run acknowledges only what it has synced, and the ticket is its last write. So any disk with the ticket has all of that.
 - Take another start from a disk with the ticket. If a holder answered it, that holder refuses this start. If it waited ten minutes, the numbers have lapsed, since they were drawn before the ticket was stored.
-- Take another start from an older image or an empty folder. It has new identities. No holder heard it or any of the absent, so it spoke only with the absent. B leaves a ticket only if they are a minority of each of its shards, so they could not give it a vote.
+- Take another start from an older image or an empty folder. It has new identities. No holder heard it or any of the absent, so it spoke only with the absent. B leaves a ticket only if they are a minority of every shard and of the catalog. So they could not give it a vote, nor save a revocation or a directive for it to confirm.
 - A holder cannot go back to an unused number, since it has that only in memory.
 
 ## The price, which no design avoids
@@ -39,7 +39,7 @@ The [first draft](experiments/tickets/consensus.patch) had B draw the number and
 
 | Case | Now |
 |---|---|
-| An older image or an empty folder starts while the holders are cut off. | Closed for the log and for revocations, by the absent being a minority. A holder must also void the ticket when it hears one of the absent, since a survey is relayed across a broken link. **Open for directives,** which need no majority: see below. |
+| An older image or an empty folder starts while the holders are cut off. | Closed, by the absent being a minority. A holder must also void the ticket when it hears one of the absent, since a survey is relayed across a broken link. |
 | The operator uses `go-on` or `recover` while a holder is only cut off. | The word now includes that the absent nodes are stopped, and a false one matters for ten minutes at most. To wait that time out would have made the way out useless. |
 | Only the process restarts. | It waits for an answer, as above. |
 | The rest of the server confirms things before the answer. | One gate in `obey`, which is asked after the store. Texts need none: no post can be saved without a holder, and the body store still takes the start for a reboot and compares. |
@@ -47,8 +47,11 @@ The [first draft](experiments/tickets/consensus.patch) had B draw the number and
 Reading the draft again found two more faults. A reboot, followed by a restart of the process before any answer, passed for a mere restart, so `needs_grant` is now stored. And a holder that was frozen could take a number long after
 B had waited out its lapse, so the holder now draws the number before B stores it. That also made the draft's silencing of the stopping node needless: to stop writing is enough.
 
-**What is left.** An image from before the ticket starts, beside a returned C and with A cut off, and confirms a directive. Within ten minutes of the stop the disk with the ticket replaces it, C goes, and A is back. A and B then lack the directive until C returns.
-Closing that means that no rebooted node confirms a directive, which would fail `purge` and `remove` after every power cut beside a dead node. Not chosen.
+## What the first landed version got wrong
+
+Its holders were only the voters of B's own shards, and this page called it closed for revocations and open for directives. Both were wrong. A test of the gate showed that a directive needs the catalog's majority, so three nodes had no such gap.
+But with more nodes, those that share no shard with B could save a revocation or a directive by themselves, and count an older image of B among the nodes that have it. The disk with the ticket would then be granted without it.
+So every node that B hears is now a holder, and the far ones are first asked to speak. The cost is that a large cluster leaves no ticket while a whole zone is down, since B cannot know the true voters of shards that it does not hold.
 
 ## Not chosen
 
@@ -70,4 +73,4 @@ The random story first failed in its own set-up, which killed C before B had its
 | The end of writing | 1 |
 | A new claim after a reboot | None. The holder's [memory of B's runs](../crates/hearth-replica/src/consensus/witness.rs) or its voiding catches the image first in every story that was tried. |
 
-On real processes there is `a_node_that_was_shut_down_cleanly_beside_a_dead_one_comes_back_by_itself_and_its_image_does_not`.
+`tests/e2e/last_run.rs` has a clean reboot, an image and `go-on` on real processes. The gate in `obey` has no test: it matters only for a revocation that is confirmed in the last milliseconds of a stop, or was saved before it.

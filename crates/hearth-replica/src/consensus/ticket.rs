@@ -1,20 +1,21 @@
 //! A ticket, good for one start, by which a node that stopped cleanly keeps its votes across a [reboot](super::reboot).
 //!
-//! A node that stops while a shard needs it for a majority asks the voters that it hears, the *holders*, for a
+//! A node that stops while a shard needs it for a majority asks the nodes that it hears, the *holders*, for a
 //! random number each. They keep those in memory. It stores them in the last write of its run. A start from
 //! that disk shows each holder its number, with a random *claim* for this start.
 //!
 //! A start that every holder grants has all that the node ever acknowledged:
 //!
 //! 1. A disk with the ticket has all that the stopping run acknowledged, since that run wrote nothing later.
-//! 2. A holder grants one claim, and only if it has heard no other start of the node, and none of the voters that
-//!    were absent. It cannot go back to an unused number, since it has that only in memory.
+//! 2. A holder grants one claim, and only if it has heard no other start of the node, and no node but the
+//!    holders. It cannot go back to an unused number, since it has that only in memory.
 //! 3. Another start from a disk with the ticket takes no part until a holder has answered it, after which that
 //!    holder refuses this one, or until the holders' numbers have lapsed.
 //! 4. Another start from a disk without it is of an older image or an empty folder, and so has new identities. Only
-//!    the absent voters can have heard it. They are a minority in each shard, and so could not give it a vote.
+//!    the absent nodes can have heard it. They are a minority of every shard, so they could not give it a vote, nor
+//!    save a revocation or a directive for it to confirm.
 //!
-//! The price is in the third step: even after a mere restart, the node makes no majority with a voter that was
+//! The price is in the third step: even after a mere restart, the node makes no majority with a node that was
 //! absent while all holders are silent. The operator can end that wait, by vouching that the holders do not run.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,11 +28,14 @@ use super::clocks::Reading;
 use super::replica::Replica;
 use super::writer::key;
 use crate::NodeId;
+use crate::catalog::{Duty, Placement};
 
 /// For how long a holder keeps a number. The machine must be back by then.
 const LAPSE_MS: u64 = 10 * 60_000;
 /// A start waits this much longer than that, for clocks that run at different rates.
 const LAPSE_MARGIN_MS: u64 = 5_000;
+/// A stopping node gives each linked peer this long to speak, since a far one seldom does unasked.
+const SOUNDING_MS: u64 = 1_200;
 /// Once one holder has granted a start, the others get this long.
 const GRANTS_WAIT_MS: u64 = 10_000;
 /// A node that stops this soon after a peer did takes it that the whole cluster is stopping. It leaves no
@@ -62,7 +66,7 @@ pub(super) struct Talk {
 enum Question {
     Hold {
         request: u64,
-        absent: BTreeSet<NodeId>,
+        holders: BTreeSet<NodeId>,
     },
     Grant {
         number: u64,
@@ -84,7 +88,6 @@ enum Stage {
     Running,
     Asking {
         request: u64,
-        absent: BTreeSet<NodeId>,
         numbers: BTreeMap<NodeId, Option<u64>>,
     },
     /// The ticket is in this job, which is the run's last.
@@ -98,7 +101,7 @@ struct Held {
     /// The nonce of the run that asked.
     run: u64,
     request: u64,
-    absent: BTreeSet<NodeId>,
+    holders: BTreeSet<NodeId>,
     number: u64,
     since: Reading,
     granted_to: Option<u64>,
@@ -107,6 +110,8 @@ struct Held {
 #[derive(Default)]
 pub(super) struct Tickets {
     stage: Stage,
+    /// When the stopping node first asked its peers to speak.
+    sounded_ms: Option<u64>,
     held: BTreeMap<NodeId, Held>,
     /// What each peer is told with the next packet.
     answers: BTreeMap<NodeId, Answer>,
@@ -118,14 +123,12 @@ impl Tickets {
     /// What to tell `peer`.
     pub(super) fn talk(&mut self, peer: NodeId, own: Option<&Ticket>, is_stopping: bool) -> Talk {
         let question = match &self.stage {
-            Stage::Asking {
-                request,
-                absent,
-                numbers,
-            } if numbers.get(&peer) == Some(&None) => Some(Question::Hold {
-                request: *request,
-                absent: absent.clone(),
-            }),
+            Stage::Asking { request, numbers } if numbers.get(&peer) == Some(&None) => {
+                Some(Question::Hold {
+                    request: *request,
+                    holders: numbers.keys().copied().collect(),
+                })
+            }
             Stage::Claiming(_) => own.and_then(|own| {
                 let (number, claim) = (*own.numbers.get(&peer)?, own.claim?);
                 Some(Question::Grant { number, claim })
@@ -147,13 +150,17 @@ impl Consensus {
         if let Stage::Storing(_) = self.tickets.stage {
             return self.has_left_ticket();
         }
-        let Some((holders, absent_now)) = self.holders_and_absent() else {
+        if !self.wants_ticket() {
+            return true;
+        }
+        if !self.has_sounded_peers() {
+            return false;
+        }
+        let Some(holders) = self.holders() else {
             return true;
         };
         match &self.tickets.stage {
-            Stage::Asking {
-                absent, numbers, ..
-            } if *absent == absent_now && numbers.keys().eq(&holders) => {
+            Stage::Asking { numbers, .. } if numbers.keys().eq(&holders) => {
                 let numbers = numbers.iter().map(|(node, it)| Some((*node, (*it)?)));
                 if let Some(numbers) = numbers.collect() {
                     self.record.ticket = Some(Ticket {
@@ -169,7 +176,6 @@ impl Consensus {
             _ => {
                 self.tickets.stage = Stage::Asking {
                     request: self.host.rng.random(),
-                    absent: absent_now,
                     numbers: holders.into_iter().map(|it| (it, None)).collect(),
                 }
             }
@@ -177,23 +183,40 @@ impl Consensus {
         false
     }
 
-    /// The other voters of this node's shards, those that it hears and those that it does not.
-    /// Gives `None` if a ticket would be unsafe or useless.
-    fn holders_and_absent(&self) -> Option<(BTreeSet<NodeId>, BTreeSet<NodeId>)> {
+    /// Whether the disk is in no doubt, and some shard would wait for this node after a reboot.
+    fn wants_ticket(&self) -> bool {
         let host = &self.host;
-        let own = || self.replicas.values().filter(|it| it.may_have_vote());
-        let voters = own().flat_map(Replica::voting_nodes);
-        let others = voters.filter(|it| *it != host.node);
-        let (holders, absent): (BTreeSet<_>, BTreeSet<_>) =
-            others.partition(|it| host.is_present(*it));
         let is_sound = host.vouched && !host.has_rebooted && !host.is_copy;
-        let is_needed = own().any(|it| !it.are_enough(|node| holders.contains(&node)));
-        let have_majorities = own().all(|it| it.are_enough(|node| !absent.contains(&node)));
+        let is_other = |node| node != host.node && host.is_present(node);
+        let is_needed = |it: &Replica| it.may_have_vote() && !it.are_enough(is_other);
         let is_shutdown = (self.tickets.stopping.values())
             .any(|since| self.clocks.longest_since(*since) < SHUTDOWN_MS);
-        let has_both = !holders.is_empty() && !absent.is_empty();
-        (is_sound && is_needed && have_majorities && has_both && !is_shutdown)
-            .then_some((holders, absent))
+        is_sound && self.replicas.values().any(is_needed) && !is_shutdown
+    }
+
+    /// Asks each linked peer to speak, and says whether all have, or have had their time.
+    fn has_sounded_peers(&mut self) -> bool {
+        let (peers, now_ms) = (&mut self.host.peers, self.host.now_ms);
+        let linked = peers.linked();
+        linked.iter().for_each(|it| peers.doubt(*it, now_ms));
+        let since_ms = *self.tickets.sounded_ms.get_or_insert(now_ms);
+        now_ms - since_ms >= SOUNDING_MS || linked.iter().all(|it| peers.is_present(*it, now_ms))
+    }
+
+    /// The other nodes that this one hears, if some are absent, and those are a minority of every shard.
+    fn holders(&self) -> Option<BTreeSet<NodeId>> {
+        let (host, catalog) = (&self.host, self.catalog());
+        let others = (catalog.nodes().keys().copied())
+            .filter(|it| *it != host.node && catalog.duty(*it) != Some(Duty::Removed));
+        let (holders, absent): (BTreeSet<_>, BTreeSet<_>) =
+            others.partition(|it| host.is_present(*it));
+        let has_majority = |(shard, placement): (_, &Placement)| match self.replicas.get(shard) {
+            Some(replica) => replica.are_enough(|it| it == host.node || holders.contains(&it)),
+            // Its voters may be any nodes, since it may be moving.
+            None => 2 * absent.len() < placement.nodes.len(),
+        };
+        let is_safe = catalog.placements().iter().all(has_majority);
+        (is_safe && !holders.is_empty() && !absent.is_empty()).then_some(holders)
     }
 
     /// Whether the run's last job is synced.
@@ -239,7 +262,7 @@ impl Consensus {
             };
             let is_unbroken = match *owner == peer {
                 true => asked.map_or(run == held.run, is_claim),
-                false => held.granted_to.is_some() || !held.absent.contains(&peer),
+                false => held.granted_to.is_some() || held.holders.contains(&peer),
             };
             is_unbroken && self.clocks.longest_since(held.since) < LAPSE_MS
         });
@@ -265,12 +288,12 @@ impl Consensus {
                 let number = held.number;
                 Answer::Held { request, number }
             }
-            (Question::Hold { request, absent }, _) => {
+            (Question::Hold { request, holders }, _) => {
                 let (request, number) = (*request, self.host.rng.random());
                 let held = Held {
                     run,
                     request,
-                    absent: absent.clone(),
+                    holders: holders.clone(),
                     number,
                     since: self.clocks.now(),
                     granted_to: None,

@@ -5,7 +5,7 @@ use super::*;
 /// It has no replica of [`SHARD`], and no vote in the catalog.
 const FAR: NodeId = B;
 
-fn idle(nodes: u16) -> Cluster {
+pub(super) fn idle(nodes: u16) -> Cluster {
     let settings = Settings {
         replicas: 3,
         shards: nodes + 2,

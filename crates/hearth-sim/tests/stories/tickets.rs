@@ -70,6 +70,46 @@ fn a_clean_reboot_keeps_the_votes_in_shards_with_different_peers_and_with_none()
     }
 }
 
+/// Twelve nodes, of which most share no shard with A, and seldom speak to it. Gives a peer replica of A's, and a far node.
+fn large_cluster() -> (Cluster, NodeId, NodeId) {
+    let cluster = super::neighbours::idle(12);
+    let placements = cluster.view(A).unwrap().catalog().placements();
+    let shared = || placements.values().filter(|it| it.nodes.contains(&A));
+    let is_far = |id: &NodeId| !shared().any(|it| it.nodes.contains(id));
+    let far = cluster.ids().into_iter().find(is_far).unwrap();
+    let peer = placements[&SHARD].nodes[1];
+    (cluster, peer, far)
+}
+
+#[test]
+fn a_clean_reboot_needs_nobody_who_is_away_in_a_large_cluster_too() {
+    let (mut cluster, dead, _) = large_cluster();
+    cluster.cut_power(dead);
+    let index = write(&mut cluster, A);
+    cluster.wait(12_000);
+    shut_down(&mut cluster, A);
+    cluster.start(A);
+    assert!(write(&mut cluster, A) > index);
+}
+
+/// Those could save a revocation in a shard of their own, and count another start of A among the nodes that have it.
+#[test]
+fn no_ticket_is_granted_without_the_nodes_that_share_no_shard_with_its_owner() {
+    for was_dead_at_stop in [false, true] {
+        let (mut cluster, dead, far) = large_cluster();
+        cluster.kill(dead);
+        if was_dead_at_stop {
+            cluster.kill(far);
+        }
+        write(&mut cluster, A);
+        shut_down(&mut cluster, A);
+        cluster.isolate(far);
+        cluster.start(A);
+        cluster.wait(15_000);
+        assert!(cluster.view(A).unwrap().awaited_nodes().contains(&dead));
+    }
+}
+
 #[test]
 fn a_ticket_outlasts_starts_that_reach_no_holder() {
     let cluster = &mut cluster(3);

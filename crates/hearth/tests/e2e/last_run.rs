@@ -205,3 +205,24 @@ fn a_node_that_was_shut_down_cleanly_beside_a_dead_one_comes_back_by_itself_and_
     member.post(group, "four");
     assert_eq!(member.texts(group), ["one", "two", "three", "four"]);
 }
+
+#[test]
+fn a_node_whose_ticket_nobody_answers_waits_until_the_operator_goes_on() {
+    for has_rebooted in [false, true] {
+        let mut dev = Dev::start();
+        let (member, _) = dev.members();
+        let group = &member.found_with(&[]);
+        NODES.iter().for_each(|node| dev.until_ready(node));
+        dev.kill("node-3");
+        member.post(group, "one");
+        dev.stop("node-2");
+        dev.kill("node-1");
+        if has_rebooted {
+            dev.empty_memory("node-2");
+        }
+        ["node-2", "node-3"].iter().for_each(|it| dev.restart(it));
+        until_it_waits_for(&dev, "node-2", 1);
+        dev.order("node-2", &["go-on", "--accept-loss"]);
+        member.post(group, "two");
+    }
+}

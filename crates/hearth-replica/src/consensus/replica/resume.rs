@@ -164,7 +164,7 @@ impl Replica {
         voters.chain(learners).map(ReplicaId::node)
     }
 
-    pub(in crate::consensus) fn voting_nodes(&self) -> BTreeSet<NodeId> {
+    fn voting_nodes(&self) -> BTreeSet<NodeId> {
         let voters = self.possible_members().flat_map(Members::all_voters);
         voters.map(ReplicaId::node).collect()
     }
