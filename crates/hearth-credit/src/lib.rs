@@ -111,17 +111,12 @@ impl Scheduler {
         if self.is_in_credit(Class::Backlog) {
             return Grant::All;
         }
-        self.note_held_back();
+        let now = self.filled.0;
+        self.held_back.get_or_insert((now, now)).1 = now;
         match self.is_in_credit(Class::Prompt) {
             true => Grant::Prompt,
             false => Grant::Nothing,
         }
-    }
-
-    /// Backlog waits, for credit or for room among the edits that are on their way.
-    pub fn note_held_back(&mut self) {
-        let now = self.filled.0;
-        self.held_back.get_or_insert((now, now)).1 = now;
     }
 
     /// Counts so many queued edits as let in. Prompt ones count as backlog too, and draw on their own account only once that is empty.
@@ -181,7 +176,7 @@ impl Scheduler {
     ///
     /// A storm's first seconds belong to its handshakes, retractions and views. One that lasts gets ever more, or
     /// on a node whose live edits are always late it would take many minutes.
-    pub fn ageing(&self) -> f64 {
+    fn ageing(&self) -> f64 {
         let held = (self.held_back).map_or(Duration::ZERO, |(first, last)| last - first);
         let part = |it: Duration, (from, to): (Duration, Duration)| {
             it.saturating_sub(from).div_duration_f64(to - from).min(1.0)

@@ -63,16 +63,6 @@ impl Credit {
         self.current().grant_edits()
     }
 
-    /// How many times as large as at first the least share of backlog now is.
-    pub(crate) fn ageing(&self) -> f64 {
-        self.current().ageing()
-    }
-
-    /// Backlog waits for something other than credit.
-    pub(crate) fn note_held_back(&self) {
-        self.current().note_held_back();
-    }
-
     /// Counts this many queued edits as let in.
     pub(crate) fn charge_edits(&self, edits: usize) {
         self.scheduler.lock().charge_edits(edits);

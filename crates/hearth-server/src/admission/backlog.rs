@@ -105,9 +105,6 @@ impl<'a> BacklogGate<'a> {
     /// Takes a command's worth from one pile after another, until there are enough runs to check together.
     fn take_round(&mut self, now: Instant) -> Round {
         if !self.has_work() {
-            if self.has_backlog() && self.gate.forwarder.room() == 0 {
-                self.gate.admission.node.credit.note_held_back();
-            }
             return Vec::new();
         }
         let Admission { node, pacer, .. } = &**self.gate.admission;
@@ -138,9 +135,6 @@ impl<'a> BacklogGate<'a> {
                 storm,
             ) else {
                 self.gate.is_blocked = self.has_backlog();
-                if self.piles.has_ordinary(|key| !has_room(key), is_due, storm) {
-                    node.credit.note_held_back();
-                }
                 break;
             };
             let (before, end_edits) = (size.edits, size.edits + room(key).min(most_edits));

@@ -26,7 +26,7 @@ use super::progress::{BUSY_SILENCE, Progress, Standing};
 use super::shipping::{Shipped, has_lapsed};
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
-use super::window::{Delay, Window};
+use super::window::Window;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
 use crate::node::{Node, half_the_cores};
 use crate::read::Reads;
@@ -66,18 +66,23 @@ struct Batch {
     sent_to: Option<NodeId>,
     /// Which of the links to that node it took.
     opening: u64,
+    /// Whether a leader has refused it for not following the last that it took.
+    was_out_of_turn: bool,
 }
 
 impl Batch {
-    /// Takes its edits from its shard's room for backlog, however late it is.
+    /// Whether a leader can be expected to take it, if it `follows` an unanswered batch.
     ///
-    /// That room is so small that a late host would take minutes to pass a hot group's backlog through it. So a late
-    /// batch counts for as many times less as its storm has `aged`.
-    fn take_up(&self, rooms: &mut HashMap<ShardId, usize>, aged: f64, now: Instant) {
+    /// A leader that has refused one forgets which it took last, and then takes only a batch that follows none.
+    /// That may be seconds away, and every batch would meanwhile be sent and refused at each review.
+    fn is_in_turn(&self, follows: Option<u64>, just_sent: &HashSet<u64>) -> bool {
+        !self.was_out_of_turn || follows.is_none_or(|it| just_sent.contains(&it))
+    }
+
+    /// Takes its edits from its shard's room for backlog, however late it is.
+    fn take_up(&self, rooms: &mut HashMap<ShardId, usize>) {
         if let Some(room) = rooms.get_mut(&self.shard) {
-            let is_late = now > self.made + HOT_SPELL;
-            let edits = self.edits as f64 / if is_late { aged } else { 1.0 };
-            *room = room.saturating_sub(edits.ceil() as usize);
+            *room = room.saturating_sub(self.edits);
         }
     }
 
@@ -137,7 +142,7 @@ impl<'a> Forwarder<'a> {
             undecided: Undecided::default(),
             announcements: Announcements::default(),
             overdue: Default::default(),
-            window: Window::new(Tempo::of_gate(gate), Instant::now()),
+            window: Window::new(Instant::now()),
             breadth: (2 * half_the_cores()).div_ceil(gates) as u32,
             delays: Delays::default(),
             openings: 0,
@@ -150,11 +155,7 @@ impl<'a> Forwarder<'a> {
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     pub(super) fn room(&mut self) -> usize {
-        let aged = match self.tempo {
-            Tempo::Live => 1.0,
-            Tempo::Backlog => self.node.credit.ageing(),
-        };
-        (self.window).room(f64::from(self.node.pressure.beats() * self.breadth) * aged)
+        self.window.room(self.node.pressure.beats() * self.breadth)
     }
 
     /// How many edits may be on their way in all.
@@ -190,8 +191,7 @@ impl<'a> Forwarder<'a> {
         let mut rooms: HashMap<_, _> = shards
             .map(|shard| (*shard, most_edits(shard).div_ceil(sharers)))
             .collect();
-        let aged = self.node.credit.ageing();
-        (self.batches.values()).for_each(|it| it.take_up(&mut rooms, aged, now));
+        self.batches.values().for_each(|it| it.take_up(&mut rooms));
         rooms
     }
 
@@ -222,6 +222,7 @@ impl<'a> Forwarder<'a> {
                 proposed: None,
                 sent_to: None,
                 opening: 0,
+                was_out_of_turn: false,
             };
             self.batches.insert(self.next_id, batch);
             self.by_shard.insert((shard, self.next_id));
@@ -274,7 +275,8 @@ impl<'a> Forwarder<'a> {
                 Shipped::note(&mut batch.tickets, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
-                self.window.note_answer(Delay { late, trip, queued }, now);
+                let curable = tempo.curable(late, trip);
+                self.window.note_answer(curable, queued, now);
                 if tempo == Tempo::Live {
                     let waited = (batch.tickets.first()).map(|it| batch.made - it.arrived);
                     self.note_late(late + waited.unwrap_or_default().saturating_sub(GATE_WAIT));
@@ -300,7 +302,10 @@ impl<'a> Forwarder<'a> {
                         count!("proposal_retries.leader_busy", batch.edits);
                         self.progress.note_no_room(batch.shard, now);
                     }
-                    Fate::OutOfTurn => count!("proposal_retries.out_of_turn", batch.edits),
+                    Fate::OutOfTurn => {
+                        count!("proposal_retries.out_of_turn", batch.edits);
+                        batch.was_out_of_turn = true;
+                    }
                     _ => {
                         count!("proposal_retries.not_leader", batch.edits);
                         self.progress.note_disowned(batch.shard, now);
@@ -314,7 +319,7 @@ impl<'a> Forwarder<'a> {
 
     fn send_from(&mut self, first_id: u64, now: Instant, courier: &mut Courier) {
         let mut parcels: BTreeMap<NodeId, Vec<Proposal>> = BTreeMap::new();
-        let (mut given_up, mut sent_edits) = (Vec::new(), 0);
+        let (mut given_up, mut sent_edits, mut just_sent) = (Vec::new(), 0, HashSet::default());
         let (is_strained, is_jammed) =
             (self.node.is_strained(), self.node.credit.strain.is_jammed());
         let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
@@ -370,6 +375,7 @@ impl<'a> Forwarder<'a> {
             } else if let Some(leader) = leader.filter(|_| !self.held.contains(&shard))
                 && (batch.sent_to == Some(leader)
                     || has_lease
+                        && batch.is_in_turn(follows, &just_sent)
                         && self.progress.has_room(shard, follows.is_none(), now)
                         && !(is_jammed && sent_edits >= JAMMED_EDITS))
             {
@@ -384,6 +390,7 @@ impl<'a> Forwarder<'a> {
                     given_up.push((id, Wait::Busy));
                 } else {
                     batch.sent_to = Some(leader);
+                    just_sent.insert(id);
                     batch.opening = self.node.peers().openings_to(leader);
                     count!("edits_proposed", batch.edits);
                     match self.tempo {
@@ -498,10 +505,8 @@ fn hears_majority(node: &Node, shard: ShardId) -> bool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn overdue_backlog_still_fills_its_shard_and_less_so_once_its_storm_has_aged() {
-        let shard = ShardId(1);
-        let backlog = Batch {
+    fn backlog_of(shard: ShardId) -> Batch {
+        Batch {
             is_greedy: false,
             shard,
             tickets: Vec::new(),
@@ -511,13 +516,26 @@ mod tests {
             proposed: None,
             sent_to: None,
             opening: 0,
-        };
-        let (made, later) = (backlog.made, backlog.made + 2 * OVERDUE);
-        let left = [(1.0, later), (4.0, made), (4.0, later)].map(|(aged, now)| {
-            let mut rooms = HashMap::from_iter([(shard, 512)]);
-            backlog.take_up(&mut rooms, aged, now);
-            rooms[&shard]
-        });
-        assert_eq!(left, [212, 212, 437]);
+            was_out_of_turn: false,
+        }
+    }
+
+    #[test]
+    fn a_batch_that_was_out_of_turn_goes_again_only_as_the_oldest_or_straight_behind_the_one_before()
+     {
+        let (mut batch, just_sent) = (backlog_of(ShardId(1)), HashSet::from_iter([2]));
+        let goes = |it: &Batch| [None, Some(1), Some(2)].map(|id| it.is_in_turn(id, &just_sent));
+        assert_eq!(goes(&batch), [true; 3]);
+        batch.was_out_of_turn = true;
+        assert_eq!(goes(&batch), [true, false, true]);
+    }
+
+    #[test]
+    fn overdue_backlog_still_fills_its_shard() {
+        let shard = ShardId(1);
+        let backlog = backlog_of(shard);
+        let mut rooms = HashMap::from_iter([(shard, 512)]);
+        backlog.take_up(&mut rooms);
+        assert_eq!(rooms[&shard], 212);
     }
 }

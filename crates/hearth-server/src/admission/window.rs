@@ -6,13 +6,10 @@
 //! applied, and shrinks while they do. That queue is what live edits feel, and leaders report it, so
 //! a slow disk or a distant replica is not mistaken for it.
 //!
-//! A looser bound catches a queue on a link between nodes. All shards wait in that one, so the window may become very
-//! small, and the long queue then stands at the gate, where groups take turns. A delay that even the smallest window
-//! does not end is no queue of ours, and is put up with.
-//!
-//! Any other delay, such as a slow disk's or that of cores which reads have filled, is no shorter for a tiny window.
-//! Backlog gives way only to what it adds to that, and only down to the least window, which grows as a storm lasts.
-//! So the storm always drains.
+//! A looser bound on the whole delay catches a queue anywhere else, such as on a link between nodes.
+//! All shards wait in that one, so the window may become very small, and the long queue then stands
+//! at the gate, where groups take turns. A delay that even the smallest window does not end is no
+//! queue of ours, and is put up with.
 
 use std::time::{Duration, Instant};
 
@@ -26,69 +23,65 @@ const FIRST_EDITS: usize = 1024;
 const MAX_EDITS: usize = 16_384;
 /// How long commands may wait to be applied.
 const QUEUE_TARGET: Duration = Duration::from_millis(8);
-/// How late an answer may be.
+/// How [late](super::delays) an answer may be in all.
 const DELAY_TARGET: Duration = Duration::from_millis(120);
 /// The least time between two changes.
 const PERIOD: Duration = Duration::from_millis(25);
 
-/// What one proposal's answer has shown.
-pub(super) struct Delay {
-    /// How [late](super::delays) it was in all.
-    pub(super) late: Duration,
-    /// The round trip on the links between nodes, which is the most of that which their queues explain.
-    pub(super) trip: Duration,
-    /// How long the proposal waited to be applied.
-    pub(super) queued: Duration,
+impl Tempo {
+    /// The part of an answer's lateness that this tempo's window shrinks for, when the links between
+    /// nodes have a round `trip`. A slow disk or an election is no quicker for fewer live edits, which
+    /// would only wait at the gate as well. So for those only a queue on the links counts.
+    pub(super) fn curable(self, late: Duration, trip: Duration) -> Duration {
+        match self {
+            Self::Live => late.min(trip),
+            Self::Backlog => late,
+        }
+    }
 }
 
 pub(super) struct Window {
-    tempo: Tempo,
     pub(super) edits: usize,
     /// The edits that are on their way.
     pub(super) used_edits: usize,
-    /// The lateness on the links that the smallest window did not end, or any less that was seen since.
+    /// The lateness that the smallest window did not end, or any less that was seen since.
     borne: Duration,
-    /// The same for all lateness, and the least window.
-    borne_in_all: Duration,
     changed: Instant,
     /// The answers since the last change.
     answers: Answers,
     /// Whether runs have waited for room since then. An unused window does not grow.
     was_full: bool,
     /// What [`MIN_EDITS`] is multiplied by.
-    scale: f64,
+    scale: usize,
 }
 
 #[derive(Default)]
 struct Answers {
     count: u32,
-    /// The sum of their lateness, and of the part of it that the links explain.
+    /// The sum of their lateness.
     late: Duration,
-    on_links: Duration,
     /// The sum of their waits to be applied.
     queued: Duration,
 }
 
 impl Window {
-    pub(super) fn new(tempo: Tempo, now: Instant) -> Self {
+    pub(super) fn new(now: Instant) -> Self {
         Self {
-            tempo,
             edits: FIRST_EDITS,
             used_edits: 0,
             borne: Duration::ZERO,
-            borne_in_all: Duration::ZERO,
             changed: now,
             answers: Answers::default(),
             was_full: false,
-            scale: 1.0,
+            scale: 1,
         }
     }
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     ///
-    /// A gate that works for more cores, or whose ticks last longer, or whose storm does, needs `scale` times as much on the way.
-    pub(super) fn room(&mut self, scale: f64) -> usize {
-        self.scale = scale;
+    /// A gate that works for more cores, or whose ticks last longer, needs `scale` times as much on the way.
+    pub(super) fn room(&mut self, scale: u32) -> usize {
+        self.scale = scale as usize;
         let room = self.edits.saturating_sub(self.used_edits);
         // A few large batches cost less than many small ones.
         if room < self.edits / 8 {
@@ -108,27 +101,18 @@ impl Window {
         self.was_full = true;
     }
 
-    pub(super) fn note_answer(&mut self, delay: Delay, now: Instant) {
+    /// Takes how late one proposal's answer was, and how long the proposal waited to be applied.
+    pub(super) fn note_answer(&mut self, late: Duration, queued: Duration, now: Instant) {
         let answers = &mut self.answers;
         answers.count += 1;
-        answers.late += delay.late;
-        answers.on_links += delay.late.min(delay.trip);
-        answers.queued += delay.queued;
-        let late = answers.on_links / answers.count;
+        answers.late += late;
+        answers.queued += queued;
+        let (late, queued) = (answers.late / answers.count, answers.queued / answers.count);
         if now - self.changed < PERIOD.max(late / 2) {
             return;
         }
-        let least = ((MIN_EDITS as f64 * self.scale) as usize).min(MAX_EDITS);
-        let all_late = answers.late / answers.count;
-        self.borne_in_all = match self.edits <= least {
-            true => all_late,
-            false => self.borne_in_all.min(all_late),
-        };
-        // Fewer live edits on the way would only wait at the gate as well.
-        let is_queue = answers.queued / answers.count > QUEUE_TARGET
-            || self.tempo == Tempo::Backlog && all_late > DELAY_TARGET + self.borne_in_all;
         self.borne = self.borne.min(late);
-        let allowed = DELAY_TARGET + 2 * self.borne;
+        let (least, allowed) = (MIN_EDITS * self.scale, DELAY_TARGET + 2 * self.borne);
         self.edits = match self.edits {
             LAST_EDITS if late > allowed => {
                 self.borne = late;
@@ -140,7 +124,7 @@ impl Window {
             }
             edits if edits < least && late < allowed / 4 => (2 * edits).min(least),
             edits if !self.was_full => edits,
-            edits if edits >= least && is_queue => (edits * 7 / 8).max(least),
+            edits if edits >= least && queued > QUEUE_TARGET => (edits * 7 / 8).max(least),
             edits => (edits * 9 / 8).min(MAX_EDITS),
         };
         (self.changed, self.answers, self.was_full) = (now, Answers::default(), false);
@@ -155,14 +139,13 @@ mod tests {
     /// and the replicas decide `rate` edits a second.
     fn settled_delay(base: Duration, rate: f64, is_queue_reported: bool) -> Duration {
         let mut now = Instant::now();
-        let (mut window, mut delay) = (Window::new(Tempo::Backlog, now), Duration::ZERO);
+        let (mut window, mut delay) = (Window::new(now), Duration::ZERO);
         for _ in 0..150 {
             delay = base.max(Duration::from_secs_f64(window.edits as f64 / rate));
             now += delay;
             window.was_full = true;
             let late = delay.saturating_sub(Duration::from_millis(2));
-            let (trip, queued) = (delay - base, (delay - base) * u32::from(is_queue_reported));
-            window.note_answer(Delay { late, trip, queued }, now);
+            window.note_answer(late, (delay - base) * u32::from(is_queue_reported), now);
         }
         delay
     }
@@ -188,28 +171,18 @@ mod tests {
     }
 
     #[test]
-    fn only_a_full_link_closes_the_window_and_other_delay_leaves_backlog_its_least() {
+    fn a_stalling_disk_closes_only_the_backlogs_window_and_a_full_link_both() {
         let (late, quick) = (Duration::from_millis(400), Duration::from_millis(100));
-        // Each edit beyond the least window makes the answers later.
-        let edits_after = |tempo, trip, scale: usize, answers| {
-            let (mut now, queued) = (Instant::now(), Duration::ZERO);
-            let mut window = Window::new(tempo, now);
-            for _ in 0..answers {
-                let beyond = window.edits.saturating_sub(scale * MIN_EDITS);
-                let late = late + Duration::from_millis(10) * beyond as u32;
-                now += late;
-                window.room(scale as f64);
-                window.note_full();
-                window.note_answer(Delay { late, trip, queued }, now);
-            }
-            window.edits
+        let is_closed = |tempo: Tempo, trip| {
+            let start = Instant::now();
+            let mut window = Window::new(start);
+            (1..=4).for_each(|it| {
+                window.note_answer(tempo.curable(late, trip), Duration::ZERO, start + late * it)
+            });
+            window.edits < MIN_EDITS
         };
-        for tempo in [Tempo::Live, Tempo::Backlog] {
-            assert!(edits_after(tempo, late, 2, 4) < MIN_EDITS);
-        }
-        assert_eq!(edits_after(Tempo::Live, quick, 2, 40), MAX_EDITS);
-        let leasts = [2, 8].map(|scale| edits_after(Tempo::Backlog, quick, scale, 40) / MIN_EDITS);
-        assert!(matches!(leasts, [2, 8..=9]), "{leasts:?}");
+        assert!(!is_closed(Tempo::Live, quick));
+        assert!(is_closed(Tempo::Backlog, quick) && is_closed(Tempo::Live, late));
     }
 
     #[test]
