@@ -25,8 +25,9 @@ use crate::pass::Passes;
 use crate::priority::Priority;
 use crate::read::{Caller, Origin, Reads, Replicas, Source};
 use crate::session::{
-    Endorsing, ForNodes, Guests, KeyWatch, LeapWatch, Session, UnservedWatch, xrpc,
+    Endorsing, ForNodes, Guests, KeyWatch, LeapWatch, Session, ShardWatch, UnservedWatch, xrpc,
 };
+use crate::steering::Steering;
 use crate::turns::Turns;
 use crate::workers::Workers;
 
@@ -58,6 +59,7 @@ struct Host {
     reads: Arc<Reads>,
     feeds: Arc<Feeds>,
     lookout: Arc<Lookout>,
+    steering: Arc<parking_lot::Mutex<Steering>>,
 }
 
 impl Host {
@@ -99,6 +101,8 @@ impl Service for Host {
         ];
         let session = Session::new(caller.clone(), self.feeds.clone());
         parts.extend(self.writer_parts(&caller, Some(session)));
+        parts.push(Box::new(ShardWatch::new(self.node.clone(), caller.clone())));
+        parts.push(Steering::part(&self.steering, caller.clone()));
         let (host, relay) = (self.clone(), caller.clone());
         let welcome = move || host.writer_parts(&relay, None);
         parts.push(Box::new(Guests::new(caller, welcome)));
@@ -204,6 +208,7 @@ impl Running {
             reads,
             feeds,
             lookout,
+            steering: Arc::default(),
         });
         runtime.spawn(admin_listener.serve(admin));
         let served = host.clone();

@@ -229,6 +229,11 @@ impl Client {
         session.events.push_back(Event::Relisted);
     }
 
+    /// Tries the servers at these places before the others, since they follow this client's groups. A new list ends that.
+    pub fn prefer(&mut self, places: Vec<usize>) {
+        self.session.link.prefer(places);
+    }
+
     /// Moves to the server at this place if it says hello, unless such a move was tried lately.
     pub fn advise(&mut self, server: usize) {
         self.session.link.advise(self.session.now_ms, server);

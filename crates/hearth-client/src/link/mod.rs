@@ -24,6 +24,7 @@ mod attempt;
 mod current;
 mod escape;
 mod knock;
+mod pool;
 mod scouting;
 
 use std::collections::VecDeque;
@@ -37,6 +38,7 @@ pub(crate) use self::current::Owed;
 use self::current::{Current, crowding_ms};
 use self::escape::Escape;
 pub(crate) use self::escape::Excuse;
+use self::pool::Pool;
 use self::scouting::Scouting;
 use crate::count;
 
@@ -107,6 +109,7 @@ pub(crate) struct Link {
     advised: Option<Attempt>,
     next_advice_ms: u64,
     escape: Escape,
+    pool: Pool,
     /// Present while there is reason to look for another server.
     scouting: Option<Scouting>,
     next_server: usize,
@@ -151,6 +154,7 @@ impl Link {
             advised: None,
             next_advice_ms: 0,
             escape: Escape::default(),
+            pool: Pool::default(),
             scouting: None,
             next_server: first_server.unwrap_or(drawn),
             stride: first_server.map_or_else(|| draw_stride(servers, rng), |_| 1),
@@ -188,10 +192,16 @@ impl Link {
         self.drop_attempts();
         self.drop_advice();
         (self.servers, self.next_server) = (servers, rng.random_range(0..servers));
-        self.stride = draw_stride(servers, rng);
+        (self.stride, self.pool) = (draw_stride(servers, rng), Pool::default());
         if let Some(current) = &mut self.current {
             current.server = place;
         }
+    }
+
+    /// Tries the servers at these places before the others. A client that has yet to connect begins with one.
+    pub(crate) fn prefer(&mut self, mut places: Vec<usize>) {
+        places.retain(|it| *it < self.servers);
+        self.pool = Pool::new(places);
     }
 
     pub(crate) fn advise(&mut self, now_ms: u64, server: usize) {
@@ -217,7 +227,8 @@ impl Link {
             self.drop_advice();
             count!("dials.lagging");
             let other = server + rng.random_range(1..self.servers.max(2));
-            let attempt = self.dial(now_ms, other % self.servers);
+            let other = (self.pool.draw_beside(server, rng)).unwrap_or(other % self.servers);
+            let attempt = self.dial(now_ms, other);
             self.advised.insert(attempt).to_outdo = Some(lagging);
             self.next_advice_ms = now_ms + ADVICE_MS;
         }
@@ -250,7 +261,9 @@ impl Link {
             self.drop_advice();
             count!("dials.overdue");
             let steps = 1 + tries % (self.servers - 1).max(1);
-            let attempt = self.dial(now_ms, (in_use + steps * self.stride) % self.servers);
+            let near = (self.pool.draw_beside(in_use, rng)).filter(|_| tries == 0);
+            let other = near.unwrap_or((in_use + steps * self.stride) % self.servers);
+            let attempt = self.dial(now_ms, other);
             self.advised.insert(attempt).is_scout = true;
         }
     }
@@ -771,7 +784,9 @@ impl Link {
             spared.is_none_or(|it| it.server != server)
                 && self.hopeful_attempts().all(|it| it.server != server)
         });
-        (free.clone().find(|it| !self.tried.contains(it))).or_else(|| free.next())
+        let mut untried = free.clone().filter(|it| !self.tried.contains(it));
+        let near = self.pool.first_of(untried.clone(), self.tried.len());
+        near.or_else(|| untried.next()).or_else(|| free.next())
     }
 
     fn count_dial(&self) {
@@ -844,6 +859,27 @@ mod tests {
         for (from, to) in (0..9).map(|it| (it / 3, it % 3)) {
             let expected = if from == to { 0..=0 } else { 70..=130 };
             assert!(expected.contains(&moves[from][to]), "{moves:?}");
+        }
+    }
+
+    #[test]
+    fn a_pool_is_tried_first_and_left_when_all_of_it_is_dead() {
+        for seed in 0..100 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let mut link = Link::new(24, None, &mut rng);
+            link.prefer(Vec::from_iter(8..16));
+            link.start();
+            let mut dialled = Vec::new();
+            for now_ms in (0..2_000).step_by(10) {
+                link.watch(now_ms, Owed::Nothing, true, &mut rng);
+                while let Some(output) = link.poll_output() {
+                    if let Output::Dial { socket, server } = output {
+                        dialled.push((8..16).contains(&server));
+                        link.closed(now_ms, socket, &mut rng);
+                    }
+                }
+            }
+            assert!(dialled.starts_with(&[true; 3]) && dialled[..9].contains(&false));
         }
     }
 

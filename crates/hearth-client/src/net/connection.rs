@@ -66,8 +66,10 @@ pub struct Connection {
 impl Connection {
     /// A client that is offline until told to [`connect`](Client::connect).
     pub fn new(network: Network, config: Config) -> Self {
+        let mut client = Client::new(network.servers().len(), config);
+        client.prefer(network.places_of_pool());
         Self {
-            client: Client::new(network.servers().len(), config),
+            client,
             network,
             lines: Vec::new(),
             timer: None,
@@ -244,12 +246,15 @@ impl Network {
         let named = urls.filter_map(|url| url.parse().ok());
         *self = old.clone().with_learned(named.clone());
         if !self.servers().contains(in_use) {
-            *self = (old.clone()).with_learned([in_use.clone()].into_iter().chain(named));
+            *self = (old.clone()).with_learned([in_use.clone()].into_iter().chain(named.clone()));
         }
+        *self = self.clone().with_pool(named.filter(|_| servers.pool));
         let place = |address: &Address| self.servers().iter().position(|it| it == address);
-        let moved = place(in_use).filter(|_| self.servers() != old.servers());
+        let moved =
+            place(in_use).filter(|_| self.servers() != old.servers() || self.pool() != old.pool());
         if let Some(in_use) = moved {
             client.relist(self.servers().len(), in_use);
+            client.prefer(self.places_of_pool());
         }
         let better = servers.better.as_ref().and_then(|url| url.parse().ok());
         if let Some(better) = better.as_ref().and_then(place) {

@@ -95,6 +95,8 @@ pub struct Network {
     /// Those that were given, and then those that only the host has named.
     servers: Arc<[Address]>,
     given: usize,
+    /// The relays that follow the client's groups, by the host's word.
+    pool: Arc<[Address]>,
     dialer: Arc<dyn Dial>,
     /// The roots that were given, and what trusts them.
     tls: Option<(Blob, TlsConnector)>,
@@ -107,6 +109,7 @@ impl Network {
         Self {
             given: servers.len(),
             servers: servers.into(),
+            pool: Arc::default(),
             dialer: Arc::new(Tcp::default()),
             tls: None,
             vetting: Arc::default(),
@@ -132,6 +135,23 @@ impl Network {
     #[expect(clippy::indexing_slicing, reason = "the given servers come first")]
     pub fn learned(&self) -> &[Address] {
         &self.servers[self.given..]
+    }
+
+    /// Tries those of its servers first that are in `pool`, since they follow the client's groups.
+    pub fn with_pool(self, pool: impl IntoIterator<Item = Address>) -> Self {
+        let pool = pool.into_iter().take(LEARNED).collect();
+        Self { pool, ..self }
+    }
+
+    /// Those servers.
+    pub fn pool(&self) -> &[Address] {
+        &self.pool
+    }
+
+    /// Their places in the list.
+    pub(super) fn places_of_pool(&self) -> Vec<usize> {
+        let place = |address| self.servers.iter().position(|it| it == address);
+        self.pool.iter().filter_map(place).collect()
     }
 
     /// Gets streams from `dialer`.

@@ -117,6 +117,10 @@ messages! {
         CatchUp(CatchUp) = "#catchUp",
         /// From a relay: asks which nodes hold a group.
         Locate(Locate) = "#locate",
+        /// From a relay: asks to be kept told of the shards that the node leads.
+        WatchShards(Beat) = "#watchShards",
+        /// From a relay: asks which relays its clients should use.
+        Steer(Box<super::Steer>) = "#steer",
         /// From a relay: a message of one of its clients.
         Carried(Carried) = "#carried",
         /// The newest thing that the host has signed of a group's log for this client, sent on
@@ -164,12 +168,16 @@ messages! {
         Unserved(Unserved) = "#unserved",
         /// Backlog that was told to wait for these edits may be sent again now.
         Decided(Decided) = "#decided",
-        /// Says where the host's nodes are.
+        /// Says where the host's nodes are, or the relays that follow the client's groups.
         Servers(Servers) = "#servers",
         /// Answers a `#catchUp`.
         Range(Range) = "#range",
         /// Answers a `#locate`.
         Replicas(Located) = "#replicas",
+        /// Answers a `#watchShards`, whenever they change and every ten seconds.
+        Shards(Shards) = "#shards",
+        /// Answers a `#steer`.
+        Steered(super::Steered) = "#steered",
         /// To a relay: a message for one of its clients.
         Carried(Carried) = "#carried",
         /// Answers a `#watchRevoked`, whenever there are more.
@@ -400,6 +408,22 @@ pub struct Located {
     pub shard: Option<u32>,
 }
 
+/// The shards that a node leads. It is a hint, like [`Located`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shards {
+    /// All of them.
+    pub led: Vec<Held>,
+}
+
+/// One shard, and the nodes that hold it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// Its number.
+    pub shard: u32,
+    /// Theirs.
+    pub nodes: Vec<u16>,
+}
+
 /// A message of a client that writes or holds bodies through a relay, or one for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Carried {
@@ -533,7 +557,7 @@ pub struct Piece {
     pub last: bool,
 }
 
-/// Where a host's nodes take clients.
+/// Where a host's nodes take clients, or some of its relays do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Servers {
     /// Their addresses. The list replaces the last one.
@@ -541,6 +565,9 @@ pub struct Servers {
     /// The one to move to, as it holds more of the client's groups, or as this node is leaving.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub better: Option<String>,
+    /// Whether they are the relays that follow the client's groups, and so are to be tried before any others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pool: bool,
 }
 
 /// A sign of life.

@@ -15,6 +15,7 @@ mod pass;
 mod poll;
 mod post;
 mod problem;
+mod steering;
 mod submit;
 
 pub use self::call::{Call, Reply};
@@ -28,6 +29,7 @@ pub use self::pass::Pass;
 pub use self::poll::{ChannelCount, GroupHead, Heads, Poll, Summarise, Summary, Terms};
 pub use self::post::{PostStatus, PostView, ReactionCount};
 pub use self::problem::{Awaits, Outsider, Problem, ProblemCode};
+pub use self::steering::{Anchored, Belonging, Steer, Steered};
 pub use self::submit::{Answered, AttachedBody, Outcome, Submission};
 
 /// The path of the WebSocket.

@@ -180,6 +180,12 @@ impl Link {
             Event::Relisted => {
                 let learned = self.network().learned().iter();
                 self.host.learned = learned.map(ToString::to_string).collect();
+                self.host.pool = self
+                    .network()
+                    .pool()
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect();
                 self.notes.push(Note::Host(self.host.clone()));
             }
             Event::Disconnected { why } => {

@@ -18,6 +18,9 @@ pub(crate) struct Host {
     pub(crate) servers: Vec<String>,
     /// Further addresses, which they have named themselves.
     pub(crate) learned: Vec<String>,
+    /// Those of either kind that follow this server's groups, and so are tried first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) pool: Vec<String>,
     /// The certificates to trust for them (PEM), if not the system's.
     pub(crate) roots: Option<String>,
     /// The host's key, once it was given or first seen.
@@ -79,6 +82,7 @@ impl Host {
         let servers = self.servers.iter().map(|address| address.parse());
         let learned = self.learned.iter().filter_map(|it| it.parse().ok());
         let network = Network::new(servers.collect::<Result<_, _>>()?).with_learned(learned);
+        let network = network.with_pool(self.pool.iter().filter_map(|it| it.parse().ok()));
         let network = network.with_vetting(self.vetting.clone());
         let network = match self.is_fenced {
             true => network.with_dialer(Arc::new(self.fence.clone())),

@@ -40,6 +40,10 @@ pub struct Recipe {
     /// Has each copy's clients begin on a share of the relays, as if the host had steered them there.
     #[arg(long, requires = "scale")]
     share_relays: bool,
+    /// Gives each relay its address, so that the host steers clients among them.
+    // It is off so that runs of one copy compare with earlier ones. Turn it on for several copies (journal/steering.md).
+    #[arg(long)]
+    steer: bool,
     /// Leaves the workload's faults of these kinds to you. Time 0 then waits for your signal.
     #[arg(
         long,
@@ -128,6 +132,7 @@ pub(crate) struct Plan {
     pub(super) seed: Option<u64>,
     pub(super) scale: bool,
     shares_relays: bool,
+    pub(super) steers: bool,
     /// The folder in which every machine keeps its part of this history.
     pub(crate) kept: Option<PathBuf>,
     /// The kinds of fault that the operator makes.
@@ -161,6 +166,7 @@ impl Plan {
             seed: recipe.seed,
             scale: recipe.scale,
             shares_relays: recipe.share_relays,
+            steers: recipe.steer,
             kept: None,
             outside: Vec::from_iter(recipe.outside.iter().map(|kind| match kind {
                 OutsideKind::Vanish => FaultKind::Vanish,

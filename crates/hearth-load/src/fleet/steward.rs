@@ -309,6 +309,9 @@ fn process(plan: &Plan, machine: &Machine, place: usize, folder: &Path) -> Resul
             .args(layout::tls_arguments(folder));
         command.arg(format!("--listen={}", plan.socket(machine, Port::Client)));
         command.arg(format!("--metrics={}", plan.relay_metrics(machine)));
+        command.args(
+            (plan.steers).then(|| format!("--url=wss://{}", plan.socket(machine, Port::Client))),
+        );
         command
             .arg("--credentials")
             .arg(folder.join(RELAY_CREDENTIALS));

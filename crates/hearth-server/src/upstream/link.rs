@@ -16,11 +16,11 @@ use hearth_core::proof::ConfirmedHeads;
 use hearth_core::wire::{
     Audience, Beat, Call, Carried, CatchUp, ClientMessage, Endorse, Endorsement, Follow, GroupHead,
     Head, HeadProof, Hello, Locate, Located, Pass, Poll, Probe, Problem, ProblemCode, Reply,
-    Request, ServerMessage, Unfollow, WatchRevoked,
+    Request, ServerMessage, Shards, Steer, Steered, Unfollow, WatchRevoked,
 };
 use hearth_core::{Frame, GroupId, Hash, Seq, Signed, limits};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tokio_websockets::Message;
 
@@ -75,6 +75,7 @@ struct Waiting {
     /// For each followed group: a token from when it was followed, and the head that was last listed.
     listed: HashMap<GroupId, (u64, Option<Confirmed>)>,
     guests: HashMap<u64, mpsc::Sender<Bytes>>,
+    shards: Option<watch::Sender<Shards>>,
     /// When the connection was lost, or the server's reason for ending it.
     ended: Option<Result<Instant, Problem>>,
     /// How many frames have come.
@@ -257,6 +258,24 @@ impl Link {
         let question = |token| ClientMessage::Locate(Locate { token, group });
         match self.ask(question, Some(SILENCE)).await? {
             ServerMessage::Replicas(located) => Some(located),
+            _ => None,
+        }
+    }
+
+    /// The shards that the node leads, whenever it says. That ends with the connection.
+    pub(super) fn watch_shards(&self) -> watch::Receiver<Shards> {
+        let (sender, shards) = watch::channel(Shards { led: Vec::new() });
+        let mut waiting = self.waiting.lock();
+        let asked = self.send(ClientMessage::WatchShards(Beat { token: 0 }));
+        waiting.shards = asked.ok().map(|()| sender);
+        shards
+    }
+
+    /// Where some clients belong.
+    pub(crate) async fn steer(&self, ask: impl FnOnce(u64) -> Steer) -> Option<Steered> {
+        let question = |token| ClientMessage::Steer(ask(token).into());
+        match self.ask(question, Some(SILENCE)).await? {
+            ServerMessage::Steered(answer) => Some(answer),
             _ => None,
         }
     }
@@ -627,6 +646,11 @@ async fn deliver(
         ServerMessage::Endorsed(word) => return answer(word.token, message),
         ServerMessage::Range(range) => return answer(range.token, message),
         ServerMessage::Replicas(located) => return answer(located.token, message),
+        ServerMessage::Shards(shards) => {
+            (waiting.lock().shards.as_ref()).map(|it| it.send_replace(shards.clone()));
+            return Ok(());
+        }
+        ServerMessage::Steered(steered) => return answer(steered.token, message),
         ServerMessage::Carried(Carried { guest, bytes, .. }) => {
             let guests = &mut waiting.lock().guests;
             if (guests.get(guest)).is_some_and(|inbox| inbox.try_send(bytes.0.clone()).is_err()) {

@@ -58,6 +58,7 @@ mod sifting;
 mod stalls;
 mod stand_ins;
 mod status;
+mod steering;
 mod support;
 mod unread;
 mod wire;

@@ -28,17 +28,21 @@ pub(crate) fn network(addresses: &[SocketAddr]) -> Network {
 
 impl Cluster {
     pub(crate) fn relay(&self, upstreams: &[SocketAddr]) -> Relay {
-        let config = RelayConfig {
+        Relay::start(self.relay_config(upstreams)).unwrap()
+    }
+
+    pub(crate) fn relay_config(&self, upstreams: &[SocketAddr]) -> RelayConfig {
+        RelayConfig {
             credentials: RelayCredentials::issue(&self.folder.path().join("authority")).unwrap(),
             upstreams: network(upstreams),
             listen: "127.0.0.1:0".parse().unwrap(),
+            url: None,
             tls: None,
             behind_proxy: false,
             proxy_urls: Vec::new(),
             limits: Default::default(),
             metrics: Some("127.0.0.1:0".parse().unwrap()),
-        };
-        Relay::start(config).unwrap()
+        }
     }
 
     /// The key in a relay's credentials.

@@ -76,7 +76,14 @@ impl Guide {
         let better = may_advise.then(|| self.better(&catalog)).flatten();
         let is_news = self.told.replace(catalog.revision()) != Some(catalog.revision());
         if is_news || better.is_some() {
-            self.unsent = Some(ServerMessage::Servers(Servers { urls, better }).encode());
+            self.unsent = Some(
+                ServerMessage::Servers(Servers {
+                    urls,
+                    better,
+                    pool: false,
+                })
+                .encode(),
+            );
         }
         self.samples = SAMPLES;
     }

@@ -55,6 +55,10 @@ struct RunArgs {
     /// Where clients connect.
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7710")]
     listen: SocketAddr,
+    /// Where clients reach this relay and no other. The host then steers each client to the relays that follow its groups.
+    // A relay cannot know its public address, and so takes no part without one. Give it once a host has four relays (journal/steering.md).
+    #[arg(long, value_name = "URL")]
+    url: Option<Address>,
     /// A node or another relay. Repeat it for each, in the order to try them. Those that hold a group go first.
     #[arg(long = "upstream", value_name = "URL", required = true)]
     upstreams: Vec<Address>,
@@ -121,6 +125,7 @@ impl RunArgs {
             credentials: RelayCredentials::load(&self.credentials)?,
             upstreams,
             listen: self.listen,
+            url: self.url,
             metrics: self.metrics,
             limits: self.limits.apply(Default::default()),
             tls: self.tls.files()?,
