@@ -320,13 +320,16 @@ impl Link {
 
     /// The heads of followed groups, as far as a majority confirms them after this call, and the host's word
     /// on them if there is a `nonce`. The frames of any that is not `watched` may wait for the next poll.
+    /// Nothing is asked unless it `is_wanted` still, once the last poll has ended.
     pub(crate) async fn poll(
         &self,
         groups: &[GroupId],
         nonce: Option<Hash>,
         watched: &[GroupId],
+        is_wanted: impl Fn() -> bool,
     ) -> Option<(Vec<Option<Confirmed>>, Vec<ConfirmedHeads>)> {
         let _polling = self.polling.lock().await;
+        is_wanted().then_some(())?;
         let (summaries, mut awake) = (Vec::new(), watched.to_vec());
         {
             let waiting = self.waiting.lock();

@@ -1,5 +1,7 @@
 //! Polls and summaries, at a replica, at a node without one, and at the far end of two relays.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use hearth_core::wire::call::GetSummary;
 use hearth_core::wire::{
@@ -11,6 +13,7 @@ use hearth_core::{Action, Seq};
 use crate::access::Paths;
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
+use crate::sieve::delaying;
 use crate::support::{Client, Group, Member, eventually};
 
 impl Client {
@@ -337,4 +340,25 @@ async fn a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed() {
     newcomer.reach(seq).await;
     let (_, seq) = writer.post(&owner, group, b"seen").await;
     newcomer.reach(seq).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_slower_than_the_others_to_answer_polls_still_confirms_its_groups() {
+    let (cluster, mut writer, owner, _) = founded(3).await;
+    let delay = |it: &ClientMessage| {
+        Some(Duration::from_millis(2_600) * matches!(it, ClientMessage::Poll(_)).into())
+    };
+    let mut upstreams = vec![cluster.address(1)];
+    for node in [2, 3] {
+        upstreams.push(delaying(cluster.address(node), delay).await);
+    }
+    let relay = cluster.relay(&upstreams);
+    let mut client = connect(relay.address()).await;
+    // Each is read from the node after its leader, so some are from a slow node and some are not.
+    for _ in 0..12 {
+        let group = writer.found(&owner).await;
+        client.send(ClientMessage::Follow(after(group, 0))).await;
+    }
+    let confirms_all = async || client.rest().await.0.then_some(());
+    eventually("one poll confirms them all", confirms_all).await;
 }
