@@ -210,6 +210,8 @@ const summary = await call("getSummary", {
 assert(summary.seq > 0, "getSummary gave no number");
 const summaries = await call("getSummaries", { group, asks: [] });
 assert.equal(summaries.signed.length, 0);
+const witnessed = await call("getWitnessed", { group, seqs: [1] });
+assert.deepEqual([witnessed.answered, witnessed.runs], [1, []]);
 const placed = await call("findPosts", { group, ids: [idToText(post)] });
 assert.equal(placed.posts.length, 1);
 const asked = { group, ids: [idToText(post)], closingsAfter: 0 };

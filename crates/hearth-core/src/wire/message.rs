@@ -249,6 +249,7 @@ impl Hello {
         match call {
             Call::GetSummary(_) => self.polls,
             Call::FindPosts(_) | Call::GetSummaries(_) => self.lookups,
+            Call::GetWitnessed(_) => self.rules >= Some(super::witness::SINCE_RULES),
             Call::KeepTexts(_) => self.rules >= Some(super::keep::SINCE_RULES),
             _ => true,
         }

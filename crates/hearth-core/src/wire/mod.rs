@@ -17,6 +17,7 @@ mod post;
 mod problem;
 mod steering;
 mod submit;
+mod witness;
 
 pub use self::call::{Call, Reply};
 pub use self::confirmation::{Confirmation, HeadProof, Renew, SignedHeads};

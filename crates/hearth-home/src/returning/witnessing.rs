@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::call::{GetAttestations, GetLog, Log};
+use hearth_core::wire::call::{
+    GetAttestations, GetLog, GetWitnessed, Log, WitnessedEdit, WitnessedRun,
+};
 use hearth_core::wire::{ProblemCode, Submission};
 use hearth_core::{
-    Action, Attestation, Blob, Device, EditId, Grounds, GroupId, Reason, Run, Seq, Signed, Verdict,
-    limits,
+    Attestation, Blob, Device, EditId, Grounds, GroupId, Reason, Run, Seq, Signed, Verdict, limits,
 };
 use tokio::time::{Instant, sleep};
 
@@ -33,43 +34,6 @@ const GAP: Seq = 16;
 const PERIOD: Duration = Duration::from_millis(500);
 /// The pause before a group is tried again.
 const PAUSE: Backoff = Backoff::new(500, 30_000);
-
-/// An edit that a witness may bring back.
-#[derive(Clone, Copy)]
-struct Seen {
-    /// Where it is in its run.
-    place: u8,
-    id: EditId,
-    /// What it retracts. A hand-over has none.
-    post: Option<EditId>,
-}
-
-impl Seen {
-    fn ids(&self) -> impl Iterator<Item = EditId> + use<> {
-        self.post.into_iter().chain([self.id])
-    }
-}
-
-/// A run's edits if all are retractions, and otherwise its hand-overs, if it has any. Any other edit may
-/// have been rejected, and a carrier's copy could be saved.
-fn seen_in(run: &Blob) -> Option<Vec<Seen>> {
-    let edits = Run::open(run).ok()?.edits;
-    let each = (0..=u8::MAX)
-        .zip(&edits)
-        .filter_map(|(place, &(id, ref edit))| {
-            let post = match edit.action {
-                Action::Retract { post } => Some(post),
-                Action::HandOver { .. } => None,
-                _ => return None,
-            };
-            Some(Seen { place, id, post })
-        });
-    let mut seen = Vec::from_iter(each);
-    if seen.iter().filter(|it| it.post.is_some()).count() < edits.len() {
-        seen.retain(|it| it.post.is_none());
-    }
-    (!seen.is_empty()).then_some(seen)
-}
 
 type Verdicts = HashMap<EditId, Verdict>;
 
@@ -88,10 +52,25 @@ fn saved_by(attestation: &Signed<Attestation>) -> BTreeSet<EditId> {
 type Proofs = Vec<(BTreeSet<EditId>, Signed<Attestation>)>;
 
 /// Those of `proofs` that show any of a run's `edits` as saved.
-fn covering(proofs: &Proofs, edits: &[Seen]) -> Vec<Signed<Attestation>> {
-    let covers = |saved: &BTreeSet<_>| edits.iter().any(|Seen { id, .. }| saved.contains(id));
+fn covering(proofs: &Proofs, edits: &[WitnessedEdit]) -> Vec<Signed<Attestation>> {
+    let covers = |saved: &BTreeSet<_>| {
+        edits
+            .iter()
+            .any(|WitnessedEdit { id, .. }| saved.contains(id))
+    };
     let found = proofs.iter().filter(|it| covers(&it.0));
     found.map(|it| it.1.clone()).collect()
+}
+
+/// A run under its first edit's id, with what the host says of it, if it can be witnessed.
+fn to_keep(found: WitnessedRun) -> Option<(EditId, Blob, Testimony)> {
+    let edits = WitnessedEdit::all_in(&found.run)?;
+    let proofs = found.attestations.into_iter().map(|it| (saved_by(&it), it));
+    let testimony = Testimony {
+        attestations: covering(&proofs.collect(), &edits),
+        overtaken: found.overtaken,
+    };
+    Some((edits.first()?.id, found.run, testimony))
 }
 
 /// The grounds on which some of a run's `edits` can return now, and whether any is lost at all.
@@ -99,11 +78,11 @@ fn covering(proofs: &Proofs, edits: &[Seen]) -> Vec<Signed<Attestation>> {
 /// One whose post is lost too waits for that, or the post's replies would lose their parent. A copy
 /// that came with no proof may have been rejected for its key, which the proof overrules.
 fn next_grounds(
-    edits: &[Seen],
+    edits: &[WitnessedEdit],
     testimony: Testimony,
     verdicts: &Verdicts,
 ) -> (Option<Grounds>, bool) {
-    let is_lost = |edit: &Seen| match verdicts.get(&edit.id) {
+    let is_lost = |edit: &WitnessedEdit| match verdicts.get(&edit.id) {
         Some(Verdict::Rejected(it)) => it.reason == Reason::KeyRevoked || edit.post.is_none(),
         other => other.is_none(),
     };
@@ -135,7 +114,7 @@ impl Link {
     fn carry_witnessed(
         &mut self,
         run: Blob,
-        edits: &[Seen],
+        edits: &[WitnessedEdit],
         testimony: Testimony,
         verdicts: &Verdicts,
     ) -> Result<bool, Error> {
@@ -259,7 +238,7 @@ impl Returner {
         let device = self.link.lock().member_in(group);
         let device = device.ok_or_else(|| Error::NotFound("nobody here is in it".into()))?;
         let runs = self.db.read(move |db| witnessed::outdated(db, group, key));
-        let opened = |(run, testimony)| Some((seen_in(&run)?, testimony));
+        let opened = |(run, testimony)| Some((WitnessedEdit::all_in(&run)?, testimony));
         let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
         let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).map(|it| it.id));
         let (_, proofs) = self
@@ -272,7 +251,8 @@ impl Returner {
             let proven = BTreeSet::from_iter(new.iter().flat_map(saved_by));
             let is_needed = |old: &Signed<Attestation>| {
                 let saved = saved_by(old);
-                (edits.iter()).any(|Seen { id, .. }| saved.contains(id) && !proven.contains(id))
+                (edits.iter())
+                    .any(|WitnessedEdit { id, .. }| saved.contains(id) && !proven.contains(id))
             };
             if !new.is_empty() {
                 testimony.attestations.retain(is_needed);
@@ -286,8 +266,50 @@ impl Returner {
         (self.db.write(move |db| witnessed::retestify(db, &renewed))).await
     }
 
-    #[expect(clippy::indexing_slicing, reason = "no chunk is empty")]
     async fn fetch_runs(&self, group: GroupId, epoch: u32) -> Result<(), Error> {
+        loop {
+            let (device, seqs) = {
+                let mut link = self.link.lock();
+                let seqs = link.unfetched.get(&group).into_iter().flatten().copied();
+                let seqs = Vec::from_iter(seqs.take(limits::CALL_ITEMS));
+                let Some(device) = link.member_in(group).filter(|_| !seqs.is_empty()) else {
+                    link.unfetched.remove(&group);
+                    return Ok(());
+                };
+                (device, seqs)
+            };
+            let question = GetWitnessed {
+                group,
+                seqs: seqs.clone(),
+            };
+            let found = match self.link.call(&device, question).await {
+                Err(it) if it.error == ProblemCode::InvalidRequest => {
+                    return self.fetch_runs_from_log(group, epoch).await;
+                }
+                found => found.map_err(|problem| Error::Unavailable(problem.to_string()))?,
+            };
+            let serial = self.link.lock().host.serial;
+            let mut attestations = found.runs.iter().flat_map(|it| &it.attestations);
+            let is_outdated = attestations.any(|it| it.serial() < serial);
+            if found.stale || found.epoch != epoch || is_outdated || found.answered == 0 {
+                return Err(unconfirmed());
+            }
+            let runs = Vec::from_iter(found.runs.into_iter().filter_map(to_keep));
+            let seqs = BTreeSet::from_iter(seqs.into_iter().take(found.answered as usize));
+            let fetched = seqs.clone();
+            let store = move |db: &_| {
+                witnessed::add(db, group, epoch, &runs)?;
+                (fetched.iter()).try_for_each(|&seq| witnessed::fetched(db, group, seq, seq))
+            };
+            self.db.write(store).await?;
+            let mut link = self.link.lock();
+            (link.unfetched.entry(group).or_default()).retain(|it| !seqs.contains(it));
+        }
+    }
+
+    /// The same, from a host that does not know that call.
+    #[expect(clippy::indexing_slicing, reason = "no chunk is empty")]
+    async fn fetch_runs_from_log(&self, group: GroupId, epoch: u32) -> Result<(), Error> {
         loop {
             let (device, first, last) = {
                 let mut link = self.link.lock();
@@ -335,10 +357,14 @@ impl Returner {
         Log { seq, evidence, .. }: Log,
     ) -> Result<Vec<(EditId, Blob, Testimony)>, Error> {
         let runs = evidence.into_iter();
-        let runs = Vec::from_iter(runs.filter_map(|run| Some((seen_in(&run)?, run))));
-        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).flat_map(Seen::ids));
+        let runs = Vec::from_iter(runs.filter_map(|run| Some((WitnessedEdit::all_in(&run)?, run))));
+        let ids = Vec::from_iter(
+            runs.iter()
+                .flat_map(|it| &it.0)
+                .flat_map(WitnessedEdit::ids),
+        );
         let (verdicts, proofs) = (self.ask_for_proofs(device, (group, epoch), seq, &ids)).await?;
-        let testified = |(edits, run): (Vec<Seen>, Blob)| {
+        let testified = |(edits, run): (Vec<WitnessedEdit>, Blob)| {
             let posts = edits.iter().filter_map(|it| it.post);
             let testimony = Testimony {
                 attestations: covering(&proofs, &edits),
@@ -402,13 +428,17 @@ impl Returner {
         epoch: u32,
     ) -> Result<(Vec<EditId>, bool), Error> {
         let runs = self.db.read(move |db| witnessed::before(db, group, epoch));
-        let opened = |(run, testimony)| Some((seen_in(&run)?, run, testimony));
+        let opened = |(run, testimony)| Some((WitnessedEdit::all_in(&run)?, run, testimony));
         let runs = Vec::from_iter(runs.await?.into_iter().filter_map(opened));
         let device = self.link.lock().witness_in(group);
         let Some(device) = device.filter(|_| !runs.is_empty()) else {
             return Ok((Vec::new(), runs.is_empty()));
         };
-        let ids = Vec::from_iter(runs.iter().flat_map(|it| &it.0).flat_map(Seen::ids));
+        let ids = Vec::from_iter(
+            runs.iter()
+                .flat_map(|it| &it.0)
+                .flat_map(WitnessedEdit::ids),
+        );
         let mut verdicts = HashMap::new();
         for ids in ids.chunks(limits::CALL_ITEMS) {
             // This needs no right to read, which a seal or the earlier owner may have taken.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use hearth_core::Seq;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Feed, REACH_WAIT};
 use crate::read::Reads;
@@ -49,6 +50,21 @@ pub(super) async fn hurried_if(is_watched: bool) {
 }
 
 impl Feed {
+    /// Waits a while for the feed to reach an entry that a reply has told of, and says whether it has. The frames of a
+    /// group that nobody watches come with the next round of polls, and a probe brings them if there is none.
+    pub(super) async fn reach_soon(self: &Arc<Self>, seq: Seq) -> bool {
+        let hurry = async {
+            sleep(REACH_WAIT / 2).await;
+            self.probe().await;
+            sleep(REACH_WAIT / 2).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.reach(seq) => true,
+            _ = timeout(2 * REACH_WAIT, hurry) => false,
+        }
+    }
+
     /// Waits until the feed has reached a head that a majority confirmed after this call.
     /// The next round of polls brings that, or a probe once it is `hurried`.
     pub(super) async fn catch_up_with_host(

@@ -8,7 +8,7 @@ use hearth_core::rules::{ClosingAt, Needless};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
-    Attested, Blob, Did, FORMAT_VERSION, Invalid, Origin, PageKey, Place, Receipt, Run, Seq,
+    Attested, Blob, Entry, FORMAT_VERSION, Invalid, Origin, PageKey, Place, Receipt, Run, Seq,
     Signed, Verdict,
 };
 use hearth_store::Error;
@@ -63,7 +63,7 @@ impl Answerer<'_> {
         };
         let readers = readers.map(vouched).transpose()?;
 
-        let attested = self.attested(&verdicts, Some(pass.author))?;
+        let attested = self.attested(&verdicts, |it| it.author == pass.author)?;
         Ok(Attestations {
             stale: self.stale,
             epoch: self.epoch,
@@ -103,7 +103,7 @@ impl Answerer<'_> {
         )
     }
 
-    fn footing(&self) -> Result<(u32, Option<Place>), Problem> {
+    pub(super) fn footing(&self) -> Result<(u32, Option<Place>), Problem> {
         Ok((
             self.epoch,
             base(self.group, self.epoch).map_err(unreadable)?,
@@ -115,7 +115,7 @@ impl Answerer<'_> {
         &self,
         verdicts: &[EditVerdict],
     ) -> Result<Vec<Signed<Receipt>>, Problem> {
-        let attested = self.attested(verdicts, None)?.into_iter();
+        let attested = self.attested(verdicts, |_| true)?.into_iter();
         let attested: HashMap<_, _> = attested.map(|it| (it.0.id, [it])).collect();
         let footing = self.footing()?;
         let receipt = |&EditVerdict { id, verdict }: &EditVerdict| Receipt {
@@ -134,12 +134,12 @@ impl Answerer<'_> {
             .collect())
     }
 
-    /// What can be attested of some verdicts: of the saved ones only `author`'s, if one is given, and
+    /// What can be attested of some verdicts: of the saved ones only those that are wanted, and
     /// those that witnesses bring back.
-    fn attested(
+    pub(super) fn attested(
         &self,
         verdicts: &[EditVerdict],
-        author: Option<Did>,
+        is_wanted: impl Fn(&Entry) -> bool,
     ) -> Result<Vec<(Attested, Option<Origin>)>, Problem> {
         let (mut seqs, mut attested) = (Vec::new(), Vec::new());
         for &EditVerdict { id, verdict } in verdicts {
@@ -158,9 +158,7 @@ impl Answerer<'_> {
         seqs.sort_unstable();
         seqs.dedup();
         let entries = self.group.entries(&seqs).map_err(unreadable)?.into_iter();
-        for entry in entries.filter(|it| {
-            author.is_none_or(|author| author == it.author) || it.effect.is_witnessed()
-        }) {
+        for entry in entries.filter(|it| is_wanted(it) || it.effect.is_witnessed()) {
             let origin = origin(self.group, &entry).map_err(unreadable)?;
             // The number of an edit that returned void says nothing of where it belongs among the others.
             if origin.is_some()

@@ -21,6 +21,7 @@ mod source;
 mod stranded;
 mod stretches;
 mod summaries;
+mod witnessed;
 
 use std::sync::Arc;
 

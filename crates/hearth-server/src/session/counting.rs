@@ -27,6 +27,7 @@ fn note_call(call: &Call) {
         Call::GetPosts(_) => count!("asked.posts"),
         Call::FindPosts(_) => count!("asked.find_posts"),
         Call::GetLog(_) => count!("asked.log"),
+        Call::GetWitnessed(_) => count!("asked.witnessed"),
         Call::GetOwnPosts(_) => count!("asked.own_posts"),
         Call::GetSummary(_) | Call::GetSummaries(_) => count!("asked.summaries"),
         Call::GetBodies(_) | Call::GetParts(_) => count!("asked.bodies"),

@@ -12,8 +12,8 @@ use data_encoding::BASE64URL_NOPAD;
 use hearth_core::cbor;
 use hearth_core::wire::call::{
     FindPosts, GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetOwnPosts, GetPages,
-    GetParts, GetPosts, GetSummaries, GetSummary, GetVerdicts, GetView, KeepTexts, ListGroups,
-    Method,
+    GetParts, GetPosts, GetSummaries, GetSummary, GetVerdicts, GetView, GetWitnessed, KeepTexts,
+    ListGroups, Method,
 };
 use hearth_core::wire::{Pass, Problem, ProblemCode};
 use serde::de::DeserializeOwned;
@@ -34,6 +34,7 @@ pub(crate) fn routes(reads: Arc<Reads>) -> Router {
         ("getOwnPosts", get(query::<GetOwnPosts>)),
         ("getAttestations", post(procedure::<GetAttestations>)),
         ("getSummary", post(procedure::<GetSummary>)),
+        ("getWitnessed", post(procedure::<GetWitnessed>)),
         ("getSummaries", post(procedure::<GetSummaries>)),
         ("findPosts", post(procedure::<FindPosts>)),
         ("getView", post(procedure::<GetView>)),

@@ -2,12 +2,13 @@
 
 use hearth_core::page::{Waiver, Waivers};
 use hearth_core::wire::call::{
-    BodyRef, FindPosts, GetAttestations, GetBodies, GetLog, GetMembers, GetSummary, SummaryFor,
+    BodyRef, FindPosts, GetAttestations, GetBodies, GetLog, GetMembers, GetSummary, GetWitnessed,
+    SummaryFor,
 };
 use hearth_core::wire::{Awaits, Problem, ProblemCode};
 use hearth_core::{
-    Action, Cid, Closes, Closings, Device, EditId, FORMAT_VERSION, NamedClosing, PostUri,
-    SecretKey, Seq, Signed, Standing,
+    Action, Cid, Closes, Closings, Device, EditId, FORMAT_VERSION, NamedClosing, PostUri, Run,
+    SecretKey, Seq, Signed, Standing, Verdict,
 };
 use hearth_server::relay::Relay;
 use tokio::time::timeout;
@@ -147,13 +148,14 @@ impl Mirrored {
                     client.call(own_row(group, outsider), by).await.err(),
                     client.call(find(group, post), by).await.err(),
                     client.call(summary(group, outsider), by).await.err(),
+                    client.call(witnessed(group, &[1]), by).await.err(),
                 ];
                 let mut reader =
                     Reader::as_member(relay.address(), after(group, 0), outsider).await;
                 let ended = reader.end().await;
                 assert_eq!(reader.cursor, 0);
                 let code_of = |it: Option<Problem>| it.expect("it is refused").error;
-                (problems.map(code_of) == [code; 3] && ended.error == code).then_some(())
+                (problems.map(code_of) == [code; 4] && ended.error == code).then_some(())
             })
             .await;
         }
@@ -181,6 +183,11 @@ fn own_row(group: Group, member: &Member) -> GetMembers {
 fn find(group: Group, post: EditId) -> FindPosts {
     let (group, ids) = (group.id, vec![post]);
     FindPosts { group, ids }
+}
+
+fn witnessed(group: Group, seqs: &[Seq]) -> GetWitnessed {
+    let (group, seqs) = (group.id, seqs.to_vec());
+    GetWitnessed { group, seqs }
 }
 
 fn summary(group: Group, member: &Member) -> GetSummary {
@@ -254,6 +261,47 @@ async fn a_relay_gives_the_entries_that_a_summary_names_without_a_call_and_none_
     it.wire.trap.send_replace(None);
     it.until_relays_reach(later).await;
     assert!(client.call(entry(seq), Some(&member)).await.is_err());
+}
+
+#[tokio::test]
+async fn witnesses_who_ask_together_each_get_the_runs_that_they_named_with_their_proof() {
+    let mut it = Mirrored::start(1, true).await;
+    let (group, member) = (it.group, Member::new());
+    it.join(&member).await;
+    let mut retractions = Vec::new();
+    for _ in 0..4 {
+        let (post, posted) = it.writer.post(&it.owner, group, b"regretted").await;
+        let (id, seq) = (it.writer.act(&it.owner, group, Action::Retract { post })).await;
+        it.until_relays_reach(seq).await;
+        retractions.push((posted, id, seq));
+    }
+    let addresses = [
+        it.cluster.address(1),
+        it.relays[0].address(),
+        it.relays[1].address(),
+    ];
+    let ask = async |(address, &(posted, id, seq)): (_, &(Seq, EditId, Seq))| {
+        let mut client = connect(address).await;
+        let asked = witnessed(group, &[seq, posted, seq]);
+        let found = eventually("it is confirmed", async || {
+            let found = client.call(asked.clone(), Some(&member)).await;
+            found.ok().filter(|it| !it.stale)
+        });
+        let found = found.await;
+        assert!(found.answered >= 1);
+        let [run] = &found.runs[..] else {
+            panic!("{found:?}");
+        };
+        assert_eq!(Run::open(&run.run).unwrap().edits[0].0, id);
+        assert_eq!((&run.seqs[..], &run.overtaken[..]), (&[seq][..], &[][..]));
+        let proof = run.attestations[0].verify(client.hello.host).unwrap();
+        let rows = Vec::from_iter(proof.edits.iter().map(|it| (it.id, it.verdict)));
+        assert_eq!(rows, [(id, Verdict::Saved(seq))]);
+    };
+    let asks = addresses
+        .iter()
+        .flat_map(|&at| retractions.iter().map(move |it| (at, it)));
+    futures_util::future::join_all(asks.map(ask)).await;
 }
 
 #[tokio::test]

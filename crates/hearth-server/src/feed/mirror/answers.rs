@@ -41,6 +41,9 @@ impl Feed {
             Call::GetLog(get) if !get.evidence && !caller.is_vouched() => {
                 self.named_entries(caller, pass, get).await
             }
+            Call::GetWitnessed(get) if get.seqs.len() <= limits::CALL_ITEMS => {
+                self.witnessed(caller, pass, get).await
+            }
             _ => None,
         }
     }

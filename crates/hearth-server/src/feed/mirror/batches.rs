@@ -12,10 +12,10 @@ use hearth_core::wire::call::{GetSummaries, GetSummary, Method, SignedSummaries,
 use hearth_core::wire::{Problem, ProblemCode};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::door::access;
-use crate::feed::{Feed, REACH_WAIT};
+use crate::feed::Feed;
 use crate::pass::Asker;
 use crate::read::Reads;
 use crate::turns::Line;
@@ -75,7 +75,7 @@ impl Feed {
     }
 
     async fn ask_for(
-        &self,
+        self: &Arc<Self>,
         reads: &Reads,
         asks: Vec<GetSummary>,
     ) -> Result<SignedSummaries, Problem> {
@@ -83,8 +83,7 @@ impl Feed {
         let call = GetSummaries { group, asks }.into_call();
         let reply = reads.source.call(call, &Asker::Operator, Line::Feeds).await;
         let found = GetSummaries::output(reply?.into_inner())?;
-        let reached = timeout(REACH_WAIT, self.reach(found.seq)).await;
-        match reached.is_ok() && !found.signed.is_empty() {
+        match self.reach_soon(found.seq).await && !found.signed.is_empty() {
             true => Ok(found),
             false => Err(access::unconfirmed()),
         }

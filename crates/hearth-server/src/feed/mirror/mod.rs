@@ -6,6 +6,7 @@
 //! | Whose a post is, and where | The newest posts |
 //! | Whether the host has lost an entry | The [`headers`] that the host has sent, or has been shown |
 //! | For the entries that a summary names | A read of the log that waits for no majority |
+//! | For the run of a retraction | One call for all the [`witnesses`] |
 //! | For a signed summary | One of the [`batches`] that a node signs |
 //!
 //! Whatever the mirror is not sure of goes to a node.
@@ -15,10 +16,11 @@ mod answers;
 mod batches;
 mod headers;
 mod recent;
+mod witnesses;
 
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::call::FoundPost;
-use hearth_core::{EditId, Effect, Entry};
+use hearth_core::{EditId, Effect, Entry, Seq};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 
@@ -37,13 +39,15 @@ pub(super) struct Mirror {
     posts: RwLock<Recent<EditId, FoundPost, POSTS>>,
     headers: Mutex<Headers>,
     summaries: batches::Batches,
+    witnesses: Rounds<witnesses::Round, Vec<Seq>>,
 }
 
 impl Mirror {
     pub(super) fn new(runtime: Handle) -> Self {
         Self {
             roster: RwLock::default(),
-            fetches: Rounds::new(runtime),
+            fetches: Rounds::new(runtime.clone()),
+            witnesses: Rounds::new(runtime),
             posts: RwLock::default(),
             headers: Mutex::default(),
             summaries: Default::default(),
