@@ -64,6 +64,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [unwatched](unwatched.md): Why a network that nobody watches collapsed, and what it costs now
 - [guests](guests.md): A relay's clients as guests on shared links
 - [relays-that-answer](relays-that-answer.md): Relays that answer what their clients ask
+- [what-reaches-a-node](what-reaches-a-node.md): What relays still asked of nodes for each client, witnesses, and a cold start
 - [relay-first-seconds](relay-first-seconds.md): A relay in a storm's first seconds
 - [idle-bytes](idle-bytes.md): Why an idle server gets too much in a storm
 - [signed-heads](signed-heads.md): A view is fresh only on the host's word

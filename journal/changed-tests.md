@@ -195,3 +195,8 @@ They also read 5c8a70fd, which has a stale view give up its texts in two more ca
 ## The test of pairs gained a private channel
 
 It has a third group, whose only channel that members write to is private, and one more event, the giving or taking of its role. So each seed now draws another story. No check, limit or wait changed, and no seed had failed.
+
+## Audiences are reported on change
+
+A report of an audience [now stands until the next](what-reaches-a-node.md), so the unit test `the_worst_audience_counts_until_it_is_no_longer_reported` tested a rule that is gone. Two tests of the new rule replace it, and still assert that a lack of room lapses.
+Two other unit tests of feeds report through a `Reporter`, with the same assertions. `mirror.rs` has one more call among those that an outsider must be refused. No fault test changed.

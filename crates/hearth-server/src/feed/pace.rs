@@ -268,13 +268,15 @@ impl Told {
     /// Whether `audience` must be reported now. It then counts as told.
     pub(super) fn is_news(&mut self, audience: &Audience, now: Instant) -> bool {
         let counts = |it: &Audience| !interval_for(it, 0).is_zero();
+        // A few readers are paced alike, and each client that connects is one of them for a moment.
+        let readers = |it: &Audience| it.readers.max(FEW_READERS as u32);
         let is_news = match &self.0 {
             None => counts(audience),
             Some((_, at)) if now < *at + REVIEW_PERIOD => false,
             Some((told, at)) => {
                 (counts(told) || counts(audience))
                     && ((told.room, told.partial) != (audience.room, audience.partial)
-                        || told.readers.abs_diff(audience.readers) > told.readers / READERS_NEWS
+                        || readers(told).abs_diff(readers(audience)) > readers(told) / READERS_NEWS
                         || told.room < 100 && now >= *at + REPORT_LASTS / 3)
             }
         };
