@@ -280,13 +280,34 @@ impl Link {
         }
     }
 
+    /// Whether the upstream says that the whole host is late, and nothing says that `group` would fare better elsewhere.
+    fn is_only_late(&self, group: &GroupId) -> bool {
+        self.vigil.says_late()
+            && self.vigil.is_sound()
+            && !self.vigil.excuses.lock().is_recent(group)
+    }
+
+    /// Whether a feed that nobody watches may [try](super::trials) the upstream now. One that `can_wait` leaves a late one alone.
+    pub(crate) fn begin_trial(&self, group: &GroupId, can_wait: bool) -> bool {
+        let is_cut_off = self.vigil.excuses.lock().is_cut_off();
+        is_cut_off
+            || !(can_wait && self.is_only_late(group))
+                && self.vigil.trials.lock().take(Instant::now())
+    }
+
+    pub(crate) fn pass_trial(&self) {
+        self.vigil.trials.lock().give_back();
+    }
+
     /// Probes a followed group. An upstream that does not answer within `wait` may be cut off from
-    /// the majority, so the group's subscription ends, and its pump tries another.
+    /// the majority, so the group's subscription ends, and its pump tries another. A feed that `can_wait` stays
+    /// with one that is only late.
     pub(crate) async fn probe(
         &self,
         group: GroupId,
         nonce: Option<Hash>,
         wait: Duration,
+        can_wait: bool,
     ) -> Option<(Confirmed, Vec<ConfirmedHeads>)> {
         let probe = |token| {
             ClientMessage::Probe(Probe {
@@ -304,6 +325,10 @@ impl Link {
             Err(_) if self.waiting.lock().frames > frames => asked.await,
             Err(_) => None,
         };
+        if answer.is_none() && can_wait && self.is_only_late(&group) {
+            count!("upstream_probes_late");
+            return None;
+        }
         let mut waiting = self.waiting.lock();
         let Some(ServerMessage::Head(mut head)) = answer else {
             count!("upstream_probes_given_up");

@@ -11,6 +11,7 @@ mod gathering;
 mod guest;
 mod link;
 mod routes;
+mod trials;
 mod vigil;
 
 use std::pin::pin;

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::excuses::Excuses;
+use super::trials::Trials;
 
 /// How long an upstream may be silent while something waits on it.
 const SUSPICION: Backoff = Backoff::new(300, 2_400);
@@ -34,6 +35,7 @@ pub(super) struct Vigil {
     pub(super) heard: Mutex<Instant>,
     /// When it last said that the whole host is late.
     pub(super) said_late: Mutex<Option<Instant>>,
+    pub(super) trials: Mutex<Trials>,
     shunned_until: Mutex<Instant>,
     alarm: Notify,
 }
@@ -46,6 +48,7 @@ impl Default for Vigil {
             excuses: Mutex::default(),
             heard: Mutex::new(Instant::now()),
             said_late: Mutex::new(None),
+            trials: Mutex::new(Trials::new()),
             shunned_until: Mutex::new(Instant::now()),
             alarm: Notify::new(),
         }

@@ -79,6 +79,44 @@ async fn a_relay_says_that_a_live_edit_only_waits_without_asking_its_node() {
 }
 
 #[tokio::test]
+async fn a_relay_keeps_its_feed_at_a_node_that_is_only_late() {
+    let (cluster, _, _, group) = founded(3).await;
+    // A relay whose nodes talk and confirm nothing says that the host is late, so it stands for such a node.
+    let is_probe = |it: &ClientMessage| matches!(it, ClientMessage::Probe(_));
+    let mut upstreams = Vec::new();
+    for node in 1..=3 {
+        upstreams.push(sieve(cluster.address(node), is_probe).await);
+    }
+    let late = cluster.relay(&upstreams);
+    let mut first = Reader::start(late.address(), after(group, 0)).await;
+    eventually("it says so", async || {
+        first.is_told_late().await.then_some(())
+    })
+    .await;
+
+    // On a busy machine the word itself may come too late, so it has more than one chance.
+    eventually("a relay has stayed", async || {
+        let (sender, mut asked) = tokio::sync::mpsc::unbounded_channel();
+        let note = move |it: &ClientMessage| sender.send(it.clone()).is_err();
+        let relay = cluster.relay(&[sieve(late.address(), note).await]);
+        let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+        reader.reach(2).await;
+        reader.send_probe(1).await;
+        // A second probe goes up only once the first has been given up.
+        let (mut follows, mut probes) = (0, 0);
+        while probes < 2 {
+            match asked.recv().await.unwrap() {
+                ClientMessage::Follow(_) => follows += 1,
+                ClientMessage::Probe(_) => probes += 1,
+                _ => {}
+            }
+        }
+        (follows == 1).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_node_that_is_cut_off_does_not_blame_the_host() {
     let (mut cluster, _, _, group) = founded(3).await;
     let mut reader = Reader::start(cluster.address(1), after(group, 0)).await;
