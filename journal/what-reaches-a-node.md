@@ -23,8 +23,6 @@ So a relay now sends such a server its newest checkpoint, once for each connecti
 **Its servers witness nothing.** Sixteen real ones fetch each retraction, and each made two confirmed calls with a pass. At 150 retractions a second that is 4,800 calls, or more than all the calls in the table together.
 `getWitnessed` is one call whose answer is the same for all. A relay gathers those, and the node reads and signs each run once.
 
-WITNESS
-
 ## What was measured
 
 These are messages a second at all three nodes. Each change removes its own kind, so each row is the gain of one change by itself.
@@ -44,8 +42,6 @@ Routine probes gain nothing here, since 40 readers probe less often than the new
 Most of the remaining reports were of one reader more or less, which no longer counts as news.
 
 One more run met a stall of the machine's disk, and showed the loop by accident: pings at the nodes rose from 190 to 970 a second. That is why the relay now answers them. We did not repeat the stall afterwards.
-
-DOUBLING
 
 ## A cold start
 
