@@ -48,6 +48,7 @@ impl Surplus {
             let is_fit = this.catalog().duty(this.id()) == Some(Duty::Serving)
                 && !this.is_cut_off()
                 && !this.is_strained()
+                && !this.watch_routes().borrow().values().any(|it| it.lags)
                 && !this.is_slow.load(Relaxed);
             std::future::ready(is_fit.then(|| counted.load().draining))
         });

@@ -592,16 +592,19 @@ async fn watch(
     let mut is_pinged = false;
     loop {
         beats.tick().await;
+        let is_heard = ear.take_bytes() > 0;
+        if is_heard {
+            *vigil.heard.lock() = Instant::now();
+        }
         if lane == Lane::Bulk {
             // Its pings stand behind backlog, so their delay says nothing of the server.
-        } else if ear.take_bytes() > 0 {
-            *vigil.heard.lock() = Instant::now();
+        } else if is_heard {
             vigil.heard_after(std::mem::take(&mut silence));
             is_pinged = false;
         } else if is_pinged {
             silence += BEAT;
         }
-        if silence >= vigil.patience() {
+        if vigil.is_overdue(silence) {
             vigil.shun(2 * BEAT);
         }
         let is_idle = {
