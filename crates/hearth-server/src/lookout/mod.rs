@@ -6,8 +6,8 @@
 //! So the whole host halts, until the operator starts a new epoch: it takes no write, confirms no
 //! read, and gives no body.
 //!
-//! A proof is kept until it is judged, for as long as its connection lasts. Unless this node has
-//! reached it, that connection's writes to the group wait meanwhile. Others' do not, or any reader
+//! A proof is kept until it is judged, for as long as its connection lasts. Unless this node or the
+//! shard's leader has reached it, that connection's writes to the group wait meanwhile. Others' do not, or any reader
 //! that is ahead of a follower could hold up a group. If they pass its number, it still differs.
 
 mod compare;
@@ -21,8 +21,9 @@ use std::time::Duration;
 use hearth_core::backoff::Backoff;
 use hearth_core::log::seen::{Seen, Statement};
 use hearth_core::wire::ClientMessage;
-use hearth_replica::ShardId;
+use hearth_core::{GroupId, Seq};
 use hearth_replica::catalog::Change;
+use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
@@ -47,9 +48,19 @@ const PAUSE: Backoff = Backoff::new(20, 1_000);
 /// How long the catalog gets to take a halt, before the proof is judged again.
 const HALT_WAIT: Duration = Duration::from_secs(5);
 
-/// From a node that has no current replica of the group. The reply says whether the proof was judged.
+/// Asks whether a group's log has come as far as this epoch and number.
 #[derive(Serialize, Deserialize)]
-struct Judge(Seen);
+struct HasReached((GroupId, u32, Seq));
+
+impl Request for HasReached {
+    const NAME: &str = "has reached";
+    type Reply = bool;
+}
+
+/// From a node that has no current replica of the group, with whether a write waits for the reply. That says
+/// whether the proof was judged.
+#[derive(Serialize, Deserialize)]
+struct Judge(Seen, bool);
 
 impl Request for Judge {
     const NAME: &str = "judge what was seen";
@@ -114,11 +125,16 @@ impl Lookout {
             runtime: tokio::runtime::Handle::current(),
         });
         let this = lookout.clone();
-        node.peers().on_request(move |_, Judge(seen)| {
+        node.peers().on_request(move |_, HasReached(reach)| {
+            let this = this.clone();
+            async move { this.has_reached(reach) }
+        });
+        let this = lookout.clone();
+        node.peers().on_request(move |_, Judge(seen, is_awaited)| {
             let this = this.clone();
             async move {
                 match Proof::open(seen) {
-                    Some(proof) => this.judge(&proof, false, true).await.is_some(),
+                    Some(proof) => this.judge(&proof, false, is_awaited).await.is_some(),
                     None => true,
                 }
             }
@@ -135,12 +151,26 @@ impl Lookout {
         })
     }
 
-    /// Whether this node's own replica has come as far as `proof`.
-    fn has_reached(&self, proof: &Proof) -> bool {
-        let (node, (group, epoch, last)) = (&self.node, proof.statement.reach());
+    /// Whether this node's own replica has come as far as a proof reaches.
+    fn has_reached(&self, (group, epoch, last): (GroupId, u32, Seq)) -> bool {
+        let node = &self.node;
         let shard = node.shard_of(&group).filter(|it| node.route(*it).answers);
         let head = shard.and_then(|shard| node.machine().group(shard, group).ok()?.head().ok());
         epoch == node.epoch() && head.is_some_and(|head| head >= last)
+    }
+
+    /// The leader that judges in this node's place, if it has no current replica of `shard`.
+    fn other_judge(&self, shard: ShardId) -> Option<NodeId> {
+        let route = self.node.route(shard);
+        // A replica that lags for want of room may never come as far as the proof.
+        (route.leader).filter(|it| *it != self.node.id() && !route.serves())
+    }
+
+    /// Whether that leader has come as far as `proof`. It says so at once, where judging has a long line.
+    async fn has_leader_reached(&self, proof: &Proof) -> Option<bool> {
+        let reach = proof.statement.reach();
+        let leader = self.other_judge(self.node.shard_of(&reach.0)?)?;
+        self.node.peers().ask(leader, &HasReached(reach)).await.ok()
     }
 
     /// Whether this node's replica agrees with `proof`, if it can tell.
@@ -169,11 +199,10 @@ impl Lookout {
             return Some(());
         }
         if let Some(shard) = node.shard_of(&group) {
-            let route = node.route(shard);
-            let leader = route.leader.filter(|it| may_pass_on && *it != node.id());
-            // A replica that lags for want of room may never come as far as the proof.
-            if !route.answers || route.lags && leader.is_some() {
-                let judged = node.peers().ask(leader?, &Judge(proof.seen.clone())).await;
+            let leader = self.other_judge(shard).filter(|_| may_pass_on);
+            if leader.is_some() || !node.route(shard).answers {
+                let question = Judge(proof.seen.clone(), is_awaited);
+                let judged = node.peers().ask(leader?, &question).await;
                 return judged.ok()?.then_some(());
             }
             let _turn = match is_awaited {
@@ -240,10 +269,13 @@ impl Watch {
         let size_bytes = (2 * proof.seen.size_bytes() + TASK_BYTES) as u32;
         let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(size_bytes).ok();
         let room = (take(&own_room)?, take(&lookout.room)?);
-        let doubt =
-            (!lookout.has_reached(&proof)).then(|| self.doubts.raise(proof.statement.reach().0));
+        let reach = proof.statement.reach();
+        let mut doubt = (!lookout.has_reached(reach)).then(|| self.doubts.raise(reach.0));
         self.lookout.runtime.spawn(async move {
             for tries in 0.. {
+                if doubt.is_some() && lookout.has_leader_reached(&proof).await == Some(true) {
+                    doubt = None;
+                }
                 if lookout.judge(&proof, true, doubt.is_some()).await.is_some()
                     || own_room.is_closed()
                     || tries == 0 && !proof.is_genuine(&lookout.node)

@@ -187,7 +187,8 @@ impl Carriers {
             .cloned()
     }
 
-    /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop.
+    /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop. If that has
+    /// lately failed they go to another replica, since any other node must ask the leader about each proof.
     /// Backlog is checked wherever it arrives, so it is spread over the nodes.
     pub(crate) fn choose(&self, errand: Errand) -> Option<Carrier> {
         let group = errand.group.filter(|_| errand.lane == Lane::Live);
@@ -203,7 +204,10 @@ impl Carriers {
             (open.filter(is_open)).partition(|it| it.is_fit(errand.group.as_ref()));
         let mut nodes = fit.iter().take_while(|it| it.is_to_sound_node());
         let best = match errand.lane {
-            Lane::Live => nodes.find(|it| it.link.node == leader),
+            Lane::Live => nodes.find(|it| it.link.node == leader).or_else(|| {
+                let holders = self.routes.holders_of(group?);
+                (fit.iter()).find(|it| it.link.node.is_some_and(|node| holders.contains(&node)))
+            }),
             _ => (errand.draw.checked_rem(nodes.clone().count())).and_then(|it| nodes.nth(it)),
         };
         best.or(fit.first()).or(unfit.first()).cloned()
