@@ -1,0 +1,14 @@
+# In an overload, relays sent live edits to nodes that held no replica
+
+- **Found by** `overload/lost-zones`, on nine nodes of one core that were full from the storm's first second, and lost over a quarter of their time to the machine's host at first.
+- **How it showed.** A killed zone cost the slowest edit 7 s. When it *returned*, the hot group's median went from 0.3 s to 8 s, and some edits took 81 s. Forty readers saw a retraction late.
+  Clients were told `no_majority` 44,000 times, mostly in seconds in which no proposal was given up. The hot group's edits swung from one node to another, often one that did not hold it.
+- **Cause,** from those counts and from reading. It was not traced.
+  1. A relay passed over any node that had failed in the last ten seconds, and a late probe counts as that. With every node late, it took the one whose fault was oldest. Among nine nodes, that is seldom a replica.
+  2. A writer's proofs go ahead of its runs to each new node. One with no replica has reached none of them, so it held that writer's edits until the leader had judged each, in one line with 140,000 others.
+  3. After 20 s it answered `no_majority`, which is another fault, and so moved the writers again.
+
+  Three nodes all hold every group, so no earlier run could show it.
+- **Fix.** Live edits go to the leader, or else to another replica that is fit, and only then elsewhere. A node with no replica first asks the leader whether it has reached the proof, which needs no line. If so the writes go on,
+  as they always have on a replica, and the proof is judged among those that nobody waits for.
+- **Not shown.** Neither fix has a test of its own that fails without it. The tests that a write cannot pass a proof of a loss, on any node and through relays, still pass.
