@@ -95,6 +95,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [door](door.md): One door for bodies and private facts
 - [private-channels](private-channels.md): A log for each private channel, which the host keeps level with its group
+- [reports-and-reasons](reports-and-reasons.md): Reports across servers, and the reason for a ban
 - [home-door](home-door.md): Who may read a shared view
 - [host-keys](host-keys.md): Replacing the host's key
 - [proof-keys](proof-keys.md): A key for proofs that no disk holds

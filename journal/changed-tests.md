@@ -200,3 +200,10 @@ It has a third group, whose only channel that members write to is private, and o
 
 A report of an audience [now stands until the next](what-reaches-a-node.md), so the unit test `the_worst_audience_counts_until_it_is_no_longer_reported` tested a rule that is gone. Two tests of the new rule replace it, and still assert that a lack of room lapses.
 Two other unit tests of feeds report through a `Reporter`, with the same assertions. `mirror.rs` has one more call among those that an outsider must be refused. No fault test changed.
+
+It then gained reports, which the moderator must have at the end, and a reason with each removal. Seeds 105 and 121 had [found a bug](bugs/lost-private-channel-leads-to-the-open-log.md) before that, which has a test of its own.
+
+## Reports left their server
+
+Two stories in `reporting.test.js` held the old design: that a report leaves no entry and no text on the host, and that none is taken without a moderator on the same server. The first now checks that the group's log has no word of the reason,
+and that another member can neither list nor close the report. The second now checks that such a report arrives.

@@ -5,7 +5,7 @@ Nearly all faults that stranded a member's records came where two features meet,
 
 | Who | Events |
 |---|---|
-| A member | Posts with or without a file, revises, retracts, leaves, joins and flushes |
+| A member | Posts with or without a file, reports, revises, retracts, leaves, joins and flushes |
 | Their devices | One is killed, started offline or online, or paired. The member moves by pairing or by export, or loses all and recovers. |
 | The moderator | Hides, shows again and removes, and gives and takes a private channel's role |
 | The shared server | Its disk fills, and its operator removes someone who has moved out |

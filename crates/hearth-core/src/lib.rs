@@ -48,7 +48,7 @@ pub use format::within::Within;
 pub use log::attestation::{Attestation, Attested, Earlier, Origin, Precedent};
 pub use log::checkpoint::Checkpoint;
 pub use log::closings::{Closes, Closings, NamedClosing};
-pub use log::entry::{Effect, Entry, PostAt, Standing};
+pub use log::entry::{Effect, Entry, Note, PostAt, Standing};
 pub use log::frame::{Frame, FrameHeader, Section};
 pub use log::receipt::Receipt;
 pub use page::{Page, PageKey};

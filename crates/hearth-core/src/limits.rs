@@ -44,6 +44,10 @@ pub const DISPLAY_NAME_BYTES: usize = 64;
 pub const JOINS_PER_MINUTE: usize = 1000;
 /// The longest wait that slow mode can set.
 pub const SLOW_SECONDS: usize = 6 * 3600;
+/// Bytes in the reason for a ban, a removal or a timeout.
+pub const REASON_BYTES: usize = 500;
+/// Seconds between one member's reports.
+pub const REPORT_SECONDS: u16 = 5;
 /// Bytes in a reaction.
 pub const EMOJI_BYTES: usize = 40;
 /// The largest time, so that JavaScript holds every time exactly.

@@ -46,6 +46,8 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .member(|app, me, _: ListTokens| async move { app.tokens(&me).await })
         .member(|app, me, it: Block| async move { app.block(&me, it).await })
         .member(|app, me, it: ReportPost| async move { app.report_post(&me, it).await })
+        .view(|app, me, it: ListReports| async move { app.views.reports(&me, it).await })
+        .member(|app, me, it: GetReason| async move { app.views.reason(&me, it).await })
         .member(|app, me, it: CloseReport| async move { app.close_report(&me, it).await })
         .server(|app, it: SetPush| async move { app.set_push(it).await })
         .member(|app, me, it: AddPasskey| async move { app.add_passkey(&me, it).await })

@@ -150,6 +150,8 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         saw: Option<SeenTimeout>,
     },
+    /// Says why the author made `edit`, which is a ban, a removal or a timeout.
+    GiveReason { edit: EditId, reason: String },
     /// Posts a record, as a reply if it has a `parent` (in the same channel).
     Post {
         channel: EditId,
@@ -395,6 +397,7 @@ impl Action {
             | Self::Unpin { .. }
             | Self::Post { .. }
             | Self::Revise { .. }
+            | Self::GiveReason { .. }
             | Self::React { .. } => Class::Ordinary,
         }
     }
@@ -402,7 +405,7 @@ impl Action {
     /// The first version of the rules that knows this action.
     pub fn least_rules(&self) -> u16 {
         match self {
-            Self::Vouch { .. } | Self::CreatePrivateChannel { .. } => 7,
+            Self::Vouch { .. } | Self::CreatePrivateChannel { .. } | Self::GiveReason { .. } => 7,
             Self::EndSeal { waive, .. } if waive.devices.is_some() => 7,
             Self::SetProfile { saw: Some(_), .. }
             | Self::SetDoor { saw: Some(_), .. }
@@ -459,6 +462,7 @@ impl Action {
             Self::CreateRole { spec } | Self::ChangeRole { spec, .. } => &spec.name,
             Self::CreateChannel { name }
             | Self::CreatePrivateChannel { name, .. }
+            | Self::GiveReason { reason: name, .. }
             | Self::RenameChannel { name, .. }
             | Self::SetName { name }
             | Self::Pin { list: name, .. }
@@ -519,6 +523,7 @@ impl Action {
             | Self::LimitChannel { channel: a, .. }
             | Self::AssignRole { role: a, .. }
             | Self::CreatePrivateChannel { role: a, .. }
+            | Self::GiveReason { edit: a, .. }
             | Self::Unpin { post: a, .. }
             | Self::Hide { post: a, .. }
             | Self::ClearReaction { post: a, .. }
@@ -585,6 +590,7 @@ impl Action {
             | Self::LimitChannel { channel: a, .. }
             | Self::AssignRole { role: a, .. }
             | Self::CreatePrivateChannel { role: a, .. }
+            | Self::GiveReason { edit: a, .. }
             | Self::Unpin { post: a, .. }
             | Self::Hide { post: a, .. }
             | Self::ClearReaction { post: a, .. }
@@ -724,6 +730,18 @@ impl Edit {
                 )?;
                 name(emoji)
             }
+            Action::GiveReason { reason, .. }
+                if reason.is_empty() || reason.contains(char::is_control) =>
+            {
+                Err(Invalid::Shape(
+                    "a reason must not be empty, or hold a control character",
+                ))
+            }
+            Action::GiveReason { reason, .. } => Invalid::within(
+                "a reason's length in bytes",
+                reason.len(),
+                limits::REASON_BYTES,
+            ),
             Action::SetName { name: text } if !text.is_empty() => {
                 Invalid::within(
                     "a display name's length in bytes",

@@ -24,6 +24,18 @@ pub struct Within {
 }
 
 impl Within {
+    /// A group's log of reports. No edit creates it, so its channel's id is the group's behind a time of zero.
+    pub fn reports(group: GroupId) -> Self {
+        let mut channel = EditId([0; 28]);
+        channel.0[8..].copy_from_slice(&group.0);
+        Self { group, channel }
+    }
+
+    /// Whether it is that.
+    pub fn is_reports(&self) -> bool {
+        *self == Self::reports(self.group)
+    }
+
     /// The id of the log.
     pub fn log(&self) -> GroupId {
         let Hash([a, b, c, d, ..]) = Hash::of(&[b"hearth.channel.1\0", &self.channel.0]);

@@ -180,14 +180,39 @@ pub enum Effect {
     /// be of someone else's post, which this does not touch, so erase by author and post together.
     Retract { post: EditId, at: Option<PostAt> },
     /// The author gives up on an edit that has no verdict yet. If `edit` is the entry's own, it does
-    /// nothing but what `seal` says.
+    /// nothing but what `seal` or `note` says.
     Abandon {
         edit: EditId,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         seal: Option<Box<SealStep>>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        note: Option<Box<Note>>,
     },
     /// One of the author's device keys is revoked.
     RevokeKey { key: PublicKey },
+}
+
+/// What an entry says that earlier readers can do without.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Note {
+    /// The group has a [log of reports](Within::reports).
+    Reports {},
+    /// Why the author banned, removed or timed out `did`, by the entry `of`.
+    Reason { did: Did, of: Seq, text: String },
+}
+
+impl Note {
+    /// The effect of the entry `id` that says this.
+    pub fn into_effect(self, id: EditId) -> Effect {
+        let (seal, note) = (None, Some(Box::new(self)));
+        Effect::Abandon {
+            edit: id,
+            seal,
+            note,
+        }
+    }
 }
 
 /// A new post.
@@ -270,6 +295,14 @@ impl Effect {
 }
 
 impl Entry {
+    /// Its note, if it has one.
+    pub fn note(&self) -> Option<&Note> {
+        match &self.effect {
+            Effect::Abandon { note, .. } => note.as_deref(),
+            _ => None,
+        }
+    }
+
     /// The channel whose section of a frame holds this entry. `None` means the common section,
     /// which every reader gets.
     pub fn section(&self) -> Option<ChannelNo> {

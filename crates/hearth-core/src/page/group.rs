@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Door, KeyDigest, PinList, Seal, pins, put, seal};
 use crate::{
-    ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Permission, Profile, PublicKey,
+    ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Note, Permission, Profile, PublicKey,
     RoleNo, RoleSpec, Seq, Standing, Within, text,
 };
 
@@ -43,6 +43,9 @@ pub struct Core {
     /// The private channel whose log this is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub within: Option<Within>,
+    /// Whether the group has a [log of reports](Within::reports).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_reports: bool,
 }
 
 /// Someone all of whose posts are hidden.
@@ -95,6 +98,15 @@ impl Channel {
         let channel = self.id;
         self.private.map(|_| Within { group, channel }.log())
     }
+}
+
+/// Who reads a private log, besides the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readership {
+    /// The holders of a role.
+    Holders(RoleNo),
+    /// Those who may hide posts.
+    Moderators,
 }
 
 /// A role.
@@ -188,9 +200,35 @@ impl Core {
         self.profile.public && !self.seal.as_ref().is_some_and(|it| it.misses_privacy())
     }
 
-    /// Whether anything in the group is only for some members: all of it, or a private channel.
+    /// Whether anything in the group is only for some members: all of it, a private channel, or its reports.
     pub fn has_secrets(&self) -> bool {
-        !self.is_public() || self.channels.iter().any(|it| it.private.is_some())
+        !self.is_public() || self.has_reports || self.channels.iter().any(|it| it.private.is_some())
+    }
+
+    /// The logs of the private channels and the reports of `group`, whose core this is, each with who reads it.
+    pub fn private_logs(&self, group: GroupId) -> impl Iterator<Item = (Within, Readership)> {
+        let of = move |it: &Channel| {
+            let within = Within {
+                group,
+                channel: it.id,
+            };
+            Some((within, Readership::Holders(it.private?)))
+        };
+        let reports = (Within::reports(group), Readership::Moderators);
+        (self.channels.iter().filter_map(of)).chain(self.has_reports.then_some(reports))
+    }
+
+    /// The roles whose holders read a private log, as the owner does.
+    pub fn roles_of(&self, readers: Readership) -> Vec<RoleNo> {
+        match readers {
+            Readership::Holders(role) => vec![role],
+            Readership::Moderators => {
+                let roles = 0..self.roles.len() as RoleNo;
+                roles
+                    .filter(|it| self.grants(&[*it], Permission::Hide))
+                    .collect()
+            }
+        }
     }
 
     /// Whether a seal withholds the body that entry `version` pins.
@@ -251,6 +289,7 @@ impl Core {
             seq: entry.seq,
         };
         self.door.apply(entry);
+        self.has_reports |= entry.note() == Some(&Note::Reports {});
         if let ends @ [_, ..] = entry.effect.ends() {
             self.invites.retain(|held| !ends.contains(&held.id));
         }

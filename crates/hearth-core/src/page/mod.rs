@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::digest::KeyDigest;
 pub use self::door::{Door, JoinRequest};
-pub use self::group::{Channel, Core, HiddenAuthor, Invite, Role, Version};
+pub use self::group::{Channel, Core, HiddenAuthor, Invite, Readership, Role, Version};
 pub use self::key::{PAGE_ROWS, PageKey};
 pub use self::members::{Member, Timeout};
 pub use self::names::DisplayName;
@@ -29,7 +29,7 @@ pub(crate) use self::posts::HiddenGivers;
 pub use self::posts::{Mark, Reaction, Reactor, Revision, Wrapper};
 pub use self::seal::{Awaited, Claimed, Seal, SealStep, Waiver, Waivers};
 use crate::log::entry::{Posted, Revised};
-use crate::{Did, Effect, Entry, Invalid, PostAt, cbor, direct};
+use crate::{Did, Effect, Entry, Invalid, Note, PostAt, cbor, direct};
 
 /// One page. A page that no entry has touched is [`Page::empty`], and is not in the state's tree.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -228,7 +228,7 @@ impl Entry {
             | Effect::AssignRole { .. }
             | Effect::Timeout { .. }
             | Effect::Hide { .. } => true,
-            _ => false,
+            _ => matches!(self.note(), Some(Note::Reason { .. })),
         }
     }
 
@@ -269,6 +269,9 @@ impl Entry {
                 [Some(PageKey::marks(at)), None, None]
             }
             Effect::Retract { at, .. } => [at.map(PageKey::marks), None, None],
+            Effect::Abandon { .. } if self.note() == Some(&Note::Reports {}) => {
+                [Some(PageKey::Core), None, None]
+            }
             Effect::Abandon { seal: None, .. } | Effect::RevokeKey { .. } => [None; 3],
             Effect::Name { .. } => [Some(PageKey::names(&self.author)), None, None],
             Effect::Profile { .. }

@@ -276,7 +276,11 @@ impl SealStep {
     /// for a void one.
     pub fn into_effect(self, id: EditId) -> Effect {
         let seal = Some(Box::new(self));
-        Effect::Abandon { edit: id, seal }
+        Effect::Abandon {
+            edit: id,
+            seal,
+            note: None,
+        }
     }
 }
 

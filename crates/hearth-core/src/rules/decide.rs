@@ -155,6 +155,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::SetDoor { .. }
             | Action::Leave { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
@@ -229,6 +230,7 @@ impl<L: Ledger> Case<'_, L> {
                 ..
             } => self.set_door(actor, approval, joins_per_minute),
             Action::SetName { name } => self.set_name(name),
+            Action::GiveReason { reason, .. } => self.give_reason(names[0], reason),
             Action::LimitChannel {
                 channel,
                 read_only,
@@ -358,8 +360,12 @@ impl<L: Ledger> Case<'_, L> {
         let member = self.member(number)?;
         match (member.standing, member.timeout) {
             (Standing::Banned, _) => Err(Reason::Banned.by(member.since).into()),
-            (Standing::Left | Standing::Removed, _) => {
-                Err(Reason::NotMember.by(member.since).into())
+            (standing @ (Standing::Left | Standing::Removed), _) => {
+                let since = member.since;
+                match standing == Standing::Left && self.is_report(action)? {
+                    true => Ok(number),
+                    false => Err(Reason::NotMember.by(since).into()),
+                }
             }
             _ if matches!(action, Action::Leave {}) => Ok(number),
             (Standing::Requested, _) => Err(Reason::AwaitingApproval.by(member.since).into()),

@@ -54,6 +54,7 @@ impl Exclusion {
             | Action::SetDoor { .. }
             | Action::Leave { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }

@@ -19,6 +19,7 @@ mod pins;
 mod posts;
 pub mod private;
 mod reactions;
+mod reasons;
 mod resends;
 pub mod reset;
 mod returning;
@@ -41,6 +42,7 @@ pub use self::guards::Exclusion;
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
 pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
+pub use self::reasons::ReasonFor;
 pub use self::returning::ranking::{Past, PastOf, SINCE_RULES as RANKING_SINCE_RULES};
 pub use self::returning::tightened::Needless;
 pub use self::returning::twins::Twin;
@@ -186,6 +188,7 @@ fn admit_edit<L: Ledger>(
                 sight::note(ledger, &entry, signer.key)?;
             }
             seal::vouching::note(ledger, &entry, is_new, rules)?;
+            reasons::note(ledger, &entry);
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);
             returning::ranking::note_resumption(ledger, &entry, rules);

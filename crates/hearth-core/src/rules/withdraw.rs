@@ -45,7 +45,11 @@ impl<L: Ledger> Case<'_, L> {
         ensure(is_open, Reason::NoChange)?;
         self.bars = Some(Barred::Edit(edit));
         ensure(self.is_active()?, Reason::NotMember)?;
-        Ok(Effect::Abandon { edit, seal: None })
+        Ok(Effect::Abandon {
+            edit,
+            seal: None,
+            note: None,
+        })
     }
 
     pub(super) fn revoke_key(&mut self, key: PublicKey) -> Ruling<Effect, L> {

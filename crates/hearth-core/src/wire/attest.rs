@@ -41,6 +41,9 @@ pub struct Attestations {
     /// The asker's devices that are vouched for, if the group is private and the others may not read it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouched: Option<Vec<PublicKey>>,
+    /// The reason that was given for the asker's ban or removal, or else for their latest timeout.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
 }
 
 /// What stands between a group and a wider audience.

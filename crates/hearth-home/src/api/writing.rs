@@ -31,7 +31,7 @@ pub struct WriteOnce {
 /// What a member wants, in their own terms. The server finds the ids that the edit must name.
 ///
 /// `replaces` is the version that the member saw. If it is given, and there is a newer one, the
-/// change is refused.
+/// change is refused. The `reason` for a removal, a ban or a timeout is a second edit, which stays in the group's log.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
@@ -119,13 +119,33 @@ pub enum Change {
     /// Takes a reaction from a post, whoever gave it.
     ClearReaction { post: PostUri, emoji: String },
     /// Ends a membership.
-    Remove { member: Did },
+    Remove {
+        member: Did,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
     /// Bans someone, or lifts the ban.
-    Ban { member: Did, on: bool },
+    Ban {
+        member: Did,
+        on: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
     /// Bans someone, and hides all their posts and reactions until the ban is lifted.
-    BanAndHide { member: Did },
+    BanAndHide {
+        member: Did,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
     /// Silences a member. Zero lifts a timeout.
-    Timeout { member: Did, lasts_ms: u64 },
+    Timeout {
+        member: Did,
+        lasts_ms: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
+    /// Tells the group's moderators, and nobody else, what is wrong with a post.
+    Report { post: PostUri, reason: String },
     /// Posts. `uncached` forbids other servers to keep the text and the files.
     Post {
         channel: String,

@@ -133,6 +133,7 @@ impl Link {
             self.keep_seat(group, member);
         }
         self.set_admission(group, member, admitted.then_some(place));
+        self.note_channel_name(group, member);
     }
 
     /// The entry at `place` took a member out of a group, or revoked this server's device.

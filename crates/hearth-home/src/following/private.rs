@@ -3,7 +3,7 @@
 use hearth_client::{Applied, View};
 use hearth_core::{Did, Effect, GroupId, MemberNo};
 
-use crate::link::Link;
+use crate::link::{Link, Note};
 
 impl Link {
     /// The group whose private channel has this log, if that is followed. Any other is its own.
@@ -28,12 +28,23 @@ impl Link {
     /// Notes that the member with this number, or else anyone, may have been let into a group's private channels.
     pub(crate) fn review_channels(&mut self, group: GroupId, whom: Option<MemberNo>) {
         let core = self.connection.peek().view(group).and_then(View::core);
-        if core.is_some_and(|it| it.channels.iter().any(|it| it.private.is_some())) {
+        if core.is_some_and(|it| it.private_logs(group).next().is_some()) {
             self.channels_due.entry(group).or_default().insert(whom);
         }
     }
 
-    /// The same for whomever these entries may have let in.
+    /// Remembers what a member sees a private channel called, in case the host loses it.
+    pub(crate) fn note_channel_name(&mut self, log: GroupId, member: Did) {
+        let core = self.view_for(log, &member).and_then(View::core);
+        if let Some(name) = core
+            .filter(|_| log.is_channel())
+            .map(|it| it.profile.name.clone())
+        {
+            self.note(Note::LastName(log, member, name));
+        }
+    }
+
+    /// Reviews them for whomever these entries may have let in.
     pub(crate) fn review_channels_after(&mut self, group: GroupId, entries: &[Applied]) {
         for Applied { entry, .. } in entries {
             match entry.effect {
@@ -41,7 +52,14 @@ impl Link {
                     member, on: true, ..
                 }
                 | Effect::Owner { member, .. } => self.review_channels(group, Some(member)),
-                Effect::Channel { role: Some(_), .. } => self.review_channels(group, None),
+                Effect::Channel { role: Some(_), .. } | Effect::Role { .. } => {
+                    self.review_channels(group, None)
+                }
+                Effect::Channel { .. } => (self.seated(group).into_iter())
+                    .for_each(|it| self.note_channel_name(group, it)),
+                _ if entry.note() == Some(&hearth_core::Note::Reports {}) => {
+                    self.review_channels(group, None)
+                }
                 _ => {}
             }
         }

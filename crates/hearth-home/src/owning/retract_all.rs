@@ -36,8 +36,11 @@ impl Owning {
         let mut link = self.link.lock();
         let mut logs = BTreeSet::from_iter(link.private_logs(group, &member.did));
         let core = link.view_for(group, &member.did).and_then(|it| it.core());
-        let channels = core.into_iter().flat_map(|it| &it.channels);
-        logs.extend(channels.filter_map(|it| it.private_log(group)));
+        logs.extend(
+            core.into_iter()
+                .flat_map(|it| it.private_logs(group))
+                .map(|it| it.0.log()),
+        );
         Vec::from_iter(logs)
     }
 

@@ -1,13 +1,11 @@
-//! Members' reports of posts. The code calls one a complaint, since a *report* is what a device gives a sealed group.
+//! The reports of posts that earlier releases kept on the reporter's server. No more are added.
+//! The code calls one a complaint, since a *report* is what a device gives a sealed group.
 
-use hearth_core::{Did, EditId, GroupId, Invalid, PostAt};
+use hearth_core::{Did, EditId, GroupId, PostAt};
 use rusqlite::Connection;
 
 use super::{did, execute, rows};
 use crate::Error;
-
-/// The open complaints that one member may have.
-const OPEN: usize = 50;
 
 pub(crate) struct Complaint {
     pub(crate) post: EditId,
@@ -16,32 +14,6 @@ pub(crate) struct Complaint {
     pub(crate) reporter: Did,
     pub(crate) reason: String,
     pub(crate) time_ms: u64,
-}
-
-/// Adds a complaint, in place of any that its reporter has made of that post.
-pub(crate) fn put(db: &Connection, group: GroupId, it: &Complaint) -> Result<(), Error> {
-    let reporter = it.reporter.as_str();
-    let row = (
-        group.0,
-        it.post.0,
-        reporter,
-        it.at.channel,
-        it.at.index,
-        &it.reason,
-        it.time_ms,
-    );
-    execute(
-        db,
-        "REPLACE INTO complaints VALUES (?, ?, ?, ?, ?, ?, ?)",
-        row,
-    )?;
-    let sql = "SELECT count(*) FROM complaints WHERE reporter = ?";
-    let count = db.query_row(sql, [reporter], |row| row.get(0))?;
-    Ok(Invalid::within(
-        "the number of your open reports",
-        count,
-        OPEN,
-    )?)
 }
 
 /// A group's oldest complaints.

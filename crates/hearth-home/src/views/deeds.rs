@@ -5,7 +5,7 @@ use std::time::Duration;
 use hearth_client::View;
 use hearth_core::page::SealStep;
 use hearth_core::{
-    ChannelNo, Did, Effect, Entry, MemberNo, PageKey, Permission, PostAt, Profile, RoleNo,
+    ChannelNo, Did, Effect, Entry, MemberNo, Note, PageKey, Permission, PostAt, Profile, RoleNo,
     RoleSpec, Standing,
 };
 
@@ -23,6 +23,9 @@ pub(super) fn subject_number(entry: &Entry) -> Option<MemberNo> {
 pub(crate) fn subject(view: &View, entry: &Entry) -> Option<Did> {
     if let Effect::Standing { did, .. } = entry.effect {
         return Some(did);
+    }
+    if let Some(Note::Reason { did, .. }) = entry.note() {
+        return Some(*did);
     }
     let number = subject_number(entry)?;
     Some(view.page(PageKey::member(number)).ok()?.member(number)?.did)
@@ -282,7 +285,13 @@ pub(crate) fn deed(view: &View, entry: &Entry, before: Option<&Effect>) -> Strin
             SealStep::Ended { .. } => "ended the seal",
         }
         .into(),
-        Effect::Abandon { .. } => "abandoned an edit".into(),
+        Effect::Abandon { note, .. } => match note.as_deref() {
+            Some(Note::Reason { of, text, .. }) => {
+                format!("told {whom} the reason for #{of}: {text}")
+            }
+            Some(Note::Reports {}) => "began to keep reports for the moderators".into(),
+            None => "abandoned an edit".into(),
+        },
         Effect::RevokeKey { .. } => "revoked a device".into(),
     }
 }

@@ -55,6 +55,7 @@ pub(crate) fn intent(
         }
         Action::SetName { name } if name.is_empty() => "Clear your name".into(),
         Action::SetName { name } => format!("Take the name {name}"),
+        Action::GiveReason { reason, .. } => format!("Give the reason “{reason}”"),
         Action::CreateChannel { name } => format!("Open #{name}"),
         Action::CreatePrivateChannel { name, role: id } => {
             format!("Open #{name}, for the holders of {}", role(id))

@@ -9,7 +9,9 @@ use hearth_client::home::Lookup;
 use hearth_core::page::PAGE_ROWS;
 use hearth_core::wire::call::{FoundPost, GetAttestations, GetLog, GetVerdicts, Verdicts};
 use hearth_core::wire::{Problem, ProblemCode};
-use hearth_core::{Cid, Did, EditId, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict};
+use hearth_core::{
+    Cid, Did, EditId, Entry, GroupId, Page, PageKey, PostAt, PostUri, Seq, Verdict, Within,
+};
 use tokio::time::timeout;
 
 use super::Views;
@@ -77,7 +79,8 @@ impl Views {
         }
     }
 
-    /// The log of a post in the group that is `named`: one of its private channels', or else its own.
+    /// The log of a post in the group that is `named`: one of its private channels', or else its own. If there is a choice,
+    /// the post must be found, since an edit that went to the wrong log would wait there for ever.
     pub(crate) async fn log_with(
         &self,
         member: &Member,
@@ -92,8 +95,16 @@ impl Views {
         if let Some(log) = self.known_group(member, &all, uri).await? {
             return Ok(if all.contains(&log) { log } else { named });
         }
-        let asked = timeout(CHECK_PATIENCE, self.asked_group(member, &private, uri)).await;
-        Ok(asked.unwrap_or_default().unwrap_or(named))
+        let asked = timeout(CHECK_PATIENCE, self.asked_group(member, &all, uri)).await;
+        // Having a log of reports must not keep a member from acting on posts offline.
+        let has_choice = private != [Within::reports(named).log()];
+        let found = asked.unwrap_or_default().or((!has_choice).then_some(named));
+        found.ok_or_else(|| {
+            Error::NotFound(format!(
+                "the post {uri} cannot be found now in the group or in your private channels there; \
+                 check the address, or try again"
+            ))
+        })
     }
 
     /// Refuses a post that is in another group than the one named. An edit that went to the named one

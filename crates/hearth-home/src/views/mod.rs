@@ -23,6 +23,7 @@ mod outlook;
 mod own_posts;
 mod posts;
 mod private;
+pub(crate) mod reports;
 mod tallies;
 mod threads;
 pub(crate) mod timely;
@@ -32,7 +33,7 @@ use std::time::Duration;
 
 use hearth_client::View;
 use hearth_core::wire::{Awaits, ProblemCode};
-use hearth_core::{Did, GroupId, PageKey, Standing};
+use hearth_core::{Did, GroupId, PageKey, Standing, Within};
 use tokio::time::Instant;
 
 pub(crate) use self::locate::place_in;
@@ -293,13 +294,16 @@ fn why_unseen(link: &mut Link, log: GroupId, did: &Did) -> Error {
         }
         None => {}
     }
-    let group = log;
+    let (reports, group) = (Within::reports(group).log(), log);
     let doubtful = link.awaits_admission(group, did);
     let held = !doubtful && link.client().view(group).and_then(View::core).is_some();
     let problem = link
         .followed(group)
         .and_then(|followed| followed.problem.clone());
     match problem.as_ref().map(|problem| problem.error) {
+        Some(ProblemCode::Forbidden) | None if group == reports && (held || problem.is_some()) => {
+            Error::Forbidden("only the owner and those who may hide posts can read a group's reports".into())
+        }
         code if group.is_channel() && (held || code == Some(ProblemCode::Forbidden)) => Error::Forbidden(
             "this channel is private, and only the group's owner and the holders of its role can read it; \
              see `hearth channel list GROUP`".into(),

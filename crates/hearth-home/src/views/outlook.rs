@@ -112,6 +112,7 @@ fn vacate_name(core: &mut Core, action: &Action) {
         | Action::SetDoor { .. }
         | Action::Leave { .. }
         | Action::SetName { .. }
+        | Action::GiveReason { .. }
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CloseChannel { .. }
@@ -251,6 +252,7 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
         | Action::SetDoor { .. }
         | Action::Leave { .. }
         | Action::SetName { .. }
+        | Action::GiveReason { .. }
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }

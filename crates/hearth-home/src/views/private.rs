@@ -87,8 +87,9 @@ impl Views {
             let Some(core) = core.filter(|_| !is_out) else {
                 return Ok(None);
             };
-            let private = core.channels.iter();
-            let private = private.filter_map(|it| it.private_log(group).zip(it.private));
+            let private = core
+                .private_logs(group)
+                .map(|(it, readers)| (it.log(), core.roles_of(readers)));
             (core.owner, Vec::from_iter(private))
         };
         unseen.retain(|(log, _)| self.link.lock().view_for(*log, &did).is_none());
@@ -113,9 +114,9 @@ impl Views {
             _ => return Err(Error::Unavailable("the host did not answer".into())),
         };
         let Some(row) = row else { return Ok(None) };
-        for (log, role) in unseen {
+        for (log, roles) in unseen {
             if row.standing == Standing::Active
-                && (row.number == owner || row.roles.contains(&role))
+                && (row.number == owner || row.roles.iter().any(|it| roles.contains(it)))
             {
                 let visit = self.visit(&member, log, CONFIRM_PATIENCE).await;
                 let seen = visit.and_then(|it| it.view(&mut self.link.lock()).map(drop));

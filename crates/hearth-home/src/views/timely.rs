@@ -10,7 +10,7 @@ use crate::Error;
 use crate::api::{
     AsOf, Audit, Fetched, GroupInfo, Groups, Members, Pins, Requests, ServerStatus, Timeline,
 };
-use crate::api::{FoundPosts, OnePost, Thread};
+use crate::api::{FoundPosts, OnePost, Reports, Thread};
 
 /// How long after its look a slow read may answer.
 const DELAY_MS: u64 = 2_000;
@@ -34,6 +34,7 @@ dated!(
     Audit,
     Fetched,
     FoundPosts,
+    Reports,
     GroupInfo,
     Members,
     OnePost,

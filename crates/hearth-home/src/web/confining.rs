@@ -67,7 +67,12 @@ impl App {
             fields.insert("once".into(), format!("{group} {once}").into());
         }
         for post in posts {
-            if self.views.check_group(&member, meant, post, true).await != Ok(true) {
+            let log = self
+                .views
+                .log_with(&member, meant, post)
+                .await
+                .unwrap_or(meant);
+            if self.views.check_group(&member, log, post, true).await != Ok(true) {
                 return Err(refusal());
             }
         }

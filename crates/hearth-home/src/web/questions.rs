@@ -128,6 +128,7 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
         | Action::Approve { .. }
         | Action::SetDoor { .. }
         | Action::SetName { .. }
+        | Action::GiveReason { .. }
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }

@@ -47,6 +47,7 @@ impl Access {
             | Action::Approve { .. }
             | Action::Leave { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
@@ -131,6 +132,7 @@ impl Access {
             | Action::SetDoor { .. }
             | Action::Leave { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }

@@ -96,7 +96,13 @@ impl Writes {
                 if !change.is_for_a_log() {
                     group = self.link.lock().group_around(group);
                 } else if let Some(&post) = posts_named(&change).first() {
-                    group = self.views.log_with(member, group, post).await?;
+                    // A retraction that has guessed wrong is sent on to the right log later.
+                    group = match self.views.log_with(member, group, post).await {
+                        Err(Error::NotFound(_)) if matches!(change, Change::Retract { .. }) => {
+                            group
+                        }
+                        found => found?,
+                    };
                 }
                 let may_wait = !matches!(change, Change::Retract { .. });
                 for post in posts_named(&change) {
@@ -118,7 +124,13 @@ impl Writes {
             (_, None) => self.group_meant(member, &change).await?,
         };
         let (plain, mut named) = (|action| (writing(action), Vec::new()), None);
+        let reason = change.reason()?;
         let (asked, parts) = match change {
+            Change::Report { post, reason } => {
+                let report;
+                (group, report) = self.report(member, (group, post), reason)?;
+                report
+            }
             Change::Post {
                 channel,
                 text,
@@ -205,6 +217,17 @@ impl Writes {
                 is_visible(&composed.0.action)?;
                 let names = (named, once.as_deref());
                 self.stage((member, turn), group, composed.0, names).await?
+            }
+            false if let Some(reason) = reason => {
+                let act = self
+                    .intake
+                    .prepare(&member.device, Some(group), composed.0)?;
+                let why = writing(Action::GiveReason {
+                    edit: act.stored.id(),
+                    reason,
+                });
+                let why = self.intake.prepare(&member.device, Some(group), why)?;
+                self.intake.accept(vec![act, why]).await?
             }
             false => self.submit(member, group, composed).await?,
         };
@@ -393,6 +416,7 @@ impl Writes {
             Change::Timeout {
                 member: whose,
                 lasts_ms,
+                ..
             } => {
                 let action = Action::Timeout {
                     member: whose,
@@ -421,7 +445,7 @@ impl Writes {
                     .await?
             }
             Change::SetName { name } => Action::SetName { name },
-            Change::BanAndHide { member } => Action::BanAndHide { member },
+            Change::BanAndHide { member, .. } => Action::BanAndHide { member },
             Change::LimitChannel {
                 channel,
                 read_only,
@@ -464,8 +488,8 @@ impl Writes {
                 post: id(post),
                 emoji,
             },
-            Change::Remove { member } => Action::Remove { member },
-            Change::Ban { member, on } => Action::Ban { member, on },
+            Change::Remove { member, .. } => Action::Remove { member },
+            Change::Ban { member, on, .. } => Action::Ban { member, on },
             Change::React { post, emoji, on } => Action::React {
                 post: id(post),
                 emoji,
@@ -478,6 +502,7 @@ impl Writes {
             | Change::CreateInvite { .. }
             | Change::Post { .. }
             | Change::Publish {}
+            | Change::Report { .. }
             | Change::Revise { .. } => unreachable!("these are written by the caller"),
         };
         Ok(match shown {
@@ -508,6 +533,7 @@ pub(crate) fn posts_named(change: &Change) -> Vec<PostUri> {
         | Change::Revise { post, .. }
         | Change::React { post, .. }
         | Change::ClearReaction { post, .. }
+        | Change::Report { post, .. }
         | Change::Retract { post } => vec![post],
         Change::Post { parent, .. } => Vec::from_iter(parent),
         _ => Vec::new(),

@@ -15,6 +15,7 @@ mod once;
 mod outbox;
 mod private;
 mod rebasing;
+pub(crate) mod reports;
 mod resending;
 mod revising;
 mod sight;

@@ -1,7 +1,8 @@
 //! Writing to private channels, whose logs keep no common order with their groups'.
 
+use hearth_client::View;
 use hearth_core::rules::Exclusion;
-use hearth_core::{Action, GroupId, Within};
+use hearth_core::{Action, GroupId, Standing, Within, text};
 use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
@@ -10,6 +11,7 @@ use crate::api::Change;
 use crate::connection::patience;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
+use crate::store::groups;
 use crate::views::CONFIRM_PATIENCE;
 
 impl Change {
@@ -18,6 +20,7 @@ impl Change {
         matches!(
             self,
             Self::Post { .. }
+                | Self::Report { .. }
                 | Self::Revise { .. }
                 | Self::React { .. }
                 | Self::ClearReaction { .. }
@@ -32,10 +35,57 @@ impl Change {
 }
 
 impl Writes {
+    /// Refuses a name that may be that of a private channel of the member's which the host has lost. An open channel
+    /// may have had that name before, and has it again until the lost edits are back.
+    pub(super) async fn check_not_lost(
+        &self,
+        member: &Member,
+        group: GroupId,
+        name: &str,
+    ) -> Result<(), Error> {
+        let (did, mut logs) = (member.did, Vec::new());
+        {
+            let mut link = self.link.lock();
+            if link.host.epoch > Some(1) {
+                logs = link.private_logs(group, &did);
+            }
+            let core = link.view_for(group, &did).and_then(View::core);
+            let listed = Vec::from_iter(core.into_iter().flat_map(|it| it.private_logs(group)));
+            logs.retain(|log| {
+                *log != Within::reports(group).log() && listed.iter().all(|it| it.0.log() != *log)
+            });
+        }
+        if logs.is_empty() {
+            return Ok(());
+        }
+        self.driver.save(false).await?;
+        let names = self.db.read(move |db| groups::last_names(db, &did)).await?;
+        let is_inside = |log| {
+            self.link
+                .lock()
+                .seat(log, &did)
+                .is_some_and(|it| it.standing == Some(Standing::Active))
+        };
+        match logs.into_iter().any(|log| {
+            names
+                .get(&log)
+                .map_or(is_inside(log), |it| text::same(it, name))
+        }) {
+            true => Err(Error::NotFound(format!(
+                "\"{name}\" may mean a private channel that the host has lost, and that is not back yet; \
+                 try again later, or give the open channel's id"
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// Refuses a text for a private channel while an edit of the member's is pending that it must not overtake: one
     /// that takes a reader away, or the channel's creation. It first waits a little for their verdicts.
     pub(super) async fn await_group(&self, member: &Member, log: GroupId) -> Result<(), Error> {
         let (did, group) = (member.did, self.link.lock().group_around(log));
+        if log == Within::reports(group).log() {
+            return Ok(());
+        }
         let comes_first = move |it: &Stored| match it.edit.action {
             Action::CreatePrivateChannel { .. } => {
                 Within {

@@ -240,6 +240,7 @@ impl Writes {
             | action @ Action::Approve { .. }
             | action @ Action::Leave { .. }
             | action @ Action::SetName { .. }
+            | action @ Action::GiveReason { .. }
             | action @ Action::RevokeInvite { .. }
             | action @ Action::CreateChannel { .. }
             | action @ Action::CreatePrivateChannel { .. }
@@ -444,6 +445,7 @@ pub(super) fn objects(action: &mut Action) -> Vec<&mut EditId> {
         | Action::LimitChannel { channel: a, .. }
         | Action::ChangeRole { role: a, .. }
         | Action::AssignRole { role: a, .. }
+        | Action::GiveReason { edit: a, .. }
         | Action::CreatePrivateChannel { role: a, .. }
         | Action::Unpin { post: a, .. }
         | Action::Hide { post: a, .. }

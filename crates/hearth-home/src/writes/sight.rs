@@ -78,6 +78,7 @@ impl Writes {
             Change::Timeout {
                 member: whose,
                 lasts_ms,
+                ..
             } => {
                 let seen = self.seen_timeout(member, group, whose).await?;
                 (lasts_ms > 0 || seen != SeenTimeout::Until(0)).then_some(Shown::Timeout(seen))

@@ -60,6 +60,7 @@ impl Setting {
             | Action::CreatePrivateChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }
+            | Action::GiveReason { .. }
             | Action::Post { .. }
             | Action::ClearReaction { .. }
             | Action::Retract { .. }

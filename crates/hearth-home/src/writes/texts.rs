@@ -32,6 +32,19 @@ impl Writes {
         group: GroupId,
         name: &str,
     ) -> Result<(GroupId, EditId), Error> {
+        let found = self.channel_as_seen(member, group, name).await?;
+        if found.0 == group && name.parse::<EditId>().is_err() {
+            self.check_not_lost(member, group, name).await?;
+        }
+        Ok(found)
+    }
+
+    async fn channel_as_seen(
+        &self,
+        member: &Member,
+        group: GroupId,
+        name: &str,
+    ) -> Result<(GroupId, EditId), Error> {
         let found = |it: &Channel| (it.private_log(group).unwrap_or(group), it.id);
         let mut is_doubtful = false;
         if name.parse::<EditId>().is_err() {

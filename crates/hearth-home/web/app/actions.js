@@ -95,6 +95,10 @@ export function inputOf(source, more = {}) {
       return old === null ? tidied(field).trim() || null : tidied(field);
     });
   }
+  // One reason serves each of a dialog's measures.
+  const reason = "explained" in source.dataset && one("#reason");
+  if (reason instanceof HTMLInputElement && reason.value.trim())
+    put(`change/${Object.keys(input.change)[0]}/reason`, () => reason.value);
   for (const [path, value] of Object.entries(more)) put(path, () => value);
   return input;
 }

@@ -1,8 +1,9 @@
 // Blocking people, reporting posts, and finding members.
 
 import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { filesHolding } from "./harness/dev.js";
 import { openHouse, signUp } from "./harness/newcomer.js";
 import { dev, signIn, together } from "./harness/scene.js";
 
@@ -62,32 +63,37 @@ test("blocks go along to a server of one's own", async () => {
   await moved.sees("You have blocked its author");
 });
 
-test("a report reaches the moderators' queue, and neither the log nor other members", async () => {
+test("a report reaches the moderators' queue, and neither the group's log nor other members", async () => {
   const { home, group, invite } = await openHouse("hall");
   const troll = await home.housemate("troll");
   await troll.run("join", await invite());
   const { uri } = await troll.run("post", group, "general", "cheap watches");
   const { tab: wren } = await signUp(await invite(), "Wren");
-  const { seq } = await home.run("group", "show", group);
   await wren.post("cheap watches").locator(".text").tap();
   await wren.page.getByLabel("More").tap();
   await wren.press("Report it");
-  await wren.sees("such as Olive");
   await wren.fill("What is wrong with it?", "<b>an advert</b>");
   await wren.finish("Send the report");
+  await wren.sees("Reported");
   await wren.go(`group=${group}&page=reports`);
   await wren.sees("No reports");
-  assert.equal((await home.run("group", "show", group)).seq, seq);
-  assert.deepEqual(filesHolding(dev.process("node-1").dir, "an advert"), []);
+  const exported = join(mkdtempSync(join(dev.dir, "export-")), "log");
+  await troll.run("export", group, exported);
+  assert.equal(readFileSync(exported).includes("an advert"), false);
+  await assert.rejects(troll.run("reports", group), /may hide posts/);
 
   const olive = await signIn(home);
   await olive.press("Reports 1");
   await olive.sees("<b>an advert</b>");
   const request = await olive.page.getByText("Close the report").getAttribute("data-input");
+  const { group: log, change } = JSON.parse(request ?? "");
+  const closing = await troll.run("hide", change.hide.post, "--group", log).catch(() => null);
+  assert.notEqual(closing?.status, "saved");
+  const close = { group, post: uri.split("/").pop(), reporter: change.hide.post.split("/")[2] };
   const status = await wren.page.evaluate(async (body) => {
     const headers = { authorization: `Bearer ${localStorage.session}` };
     return (await fetch("/api/close-report", { method: "POST", headers, body })).status;
-  }, request);
+  }, JSON.stringify(close));
   assert.equal(status, 403);
   await troll.run("revise", uri, "good morning");
   await olive.sees("Its author has revised it");
@@ -97,13 +103,31 @@ test("a report reaches the moderators' queue, and neither the log nor other memb
   await olive.sees("No reports");
 });
 
-test("no report is taken that nobody would see", async () => {
-  const { ash, birch } = await together();
-  await ash.say("cheap watches");
+test("a report reaches a moderator on another server, whose reason then reaches the author", async () => {
+  const { group, ash, birch } = await together();
+  const cedar = await dev.addHome("cedar");
+  await cedar.run("join", group);
+  await cedar.run("name", group, "Cedar");
+  await cedar.run("post", group, "general", "cheap watches");
   await birch.use("cheap watches", "More");
   await birch.press("Report it");
-  await birch.sees("and none does");
-  assert.equal(await birch.dialog.locator("form").count(), 0);
+  await birch.fill("What is wrong with it?", "an advert");
+  await birch.finish("Send the report");
+  await ash.press("Reports 1");
+  await ash.sees("an advert");
+
+  const phone = { viewport: { width: 390, height: 780 }, isMobile: true, hasTouch: true };
+  const author = await signIn(cedar, phone);
+  await author.enter(group);
+  await ash.press("Cedar");
+  await ash.fill("Reason", "no <i>adverts</i>");
+  await ash.finish("Time out");
+  await author.sees("no <i>adverts</i>");
+  await ash.press("Cedar");
+  await ash.fill("Reason", "and you went on");
+  await ash.confirm("Ban");
+  await author.sees("You are banned");
+  await author.sees("and you went on");
 });
 
 test("members are found by name or by DID", async () => {

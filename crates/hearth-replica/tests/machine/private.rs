@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hearth_core::page::Core;
+use hearth_core::page::{Core, Readership};
 use hearth_core::{
     Action, Answer, Blob, Content, Device, Did, Edit, EditId, Entry, GroupId, Nonce, PageKey,
     Permission, Profile, RoleNo, RoleSpec, SecretKey, Standing, Within,
@@ -34,6 +34,7 @@ struct Story {
     roles: Vec<EditId>,
     now_ms: u64,
     posts_saved: usize,
+    reports_saved: usize,
 }
 
 impl Story {
@@ -48,6 +49,7 @@ impl Story {
             roles: Vec::new(),
             now_ms: 1_800_000_000_000,
             posts_saved: 0,
+            reports_saved: 0,
         };
         let profile = Profile {
             name: "Makers".into(),
@@ -60,7 +62,10 @@ impl Story {
         let (group, mut runs) = (id.founded_group(), vec![founding]);
         it.group = group;
         for rank in 1..=3 {
-            let (name, permissions) = (format!("role {rank}"), vec![Permission::Hide]);
+            let (name, permissions) = (
+                format!("role {rank}"),
+                vec![[Permission::Hide, Permission::Pin][usize::from(rank % 2)]],
+            );
             let spec = RoleSpec {
                 name,
                 rank,
@@ -176,6 +181,21 @@ impl Story {
                     name,
                 },
             ),
+            (15, _) if let Some((_, old)) = core.role(&role) => {
+                let permissions = Vec::from_iter(on.then_some(Permission::Hide));
+                let spec = RoleSpec {
+                    permissions,
+                    ..old.spec.clone()
+                };
+                (
+                    owner,
+                    Action::ChangeRole {
+                        role,
+                        replaces: old.version.id,
+                        spec,
+                    },
+                )
+            }
             _ => (owner, Action::AssignRole { role, member, on }),
         };
         self.run(by, Some(self.group), action).1
@@ -205,20 +225,47 @@ impl Story {
                 runs.push(self.run(by, Some(group), post).1);
             }
         }
-        self.apply(runs);
+        let (reports, by) = (
+            Within::reports(group),
+            self.rng.random_range(0..self.people.len()),
+        );
+        let (channel, content) = (reports.channel, Content::of(b"report"));
+        runs.push(
+            self.run(
+                by,
+                Some(reports.log()),
+                Action::Post {
+                    channel,
+                    content,
+                    parent: None,
+                },
+            )
+            .1,
+        );
+        let is_saved = matches!(self.apply(runs).pop().unwrap()[0], Answer::Saved(_));
+        assert!(
+            !is_saved
+                || self
+                    .members(group)
+                    .contains_key(self.people[by].author.as_str())
+        );
+        self.reports_saved += usize::from(is_saved);
         let (core, all) = (self.core(group), logs(&self.node));
         assert!(all[&group].iter().all(|it| it.content().is_none()));
         self.posts_saved = all.values().flatten().filter_map(Entry::content).count();
-        for channel in &core.channels {
-            let (log, role) = (
-                channel.private_log(group).unwrap(),
-                channel.private.unwrap(),
-            );
-            let mut holders = self.members(group);
-            holders.retain(|_, (roles, .., is_owner)| *is_owner || roles.contains(&role));
+        for (within, readers) in core.private_logs(group) {
+            let (log, mut holders) = (within.log(), self.members(group));
+            holders.retain(|_, (roles, .., is_owner)| match readers {
+                _ if *is_owner => true,
+                Readership::Holders(role) => roles.contains(&role),
+                Readership::Moderators => core.permits(u32::MAX, roles, Permission::Hide),
+            });
             assert_eq!(self.members(log), holders);
-            let own = self.core(log);
-            assert_eq!(own.channels[0].name, channel.name);
+            let (own, channel) = (self.core(log), core.channel(&within.channel));
+            assert_eq!(
+                own.channels[0].name,
+                channel.map_or("reports", |it| &it.1.name)
+            );
             for did in self.people.iter().map(|it| it.author) {
                 let is_known = self
                     .node
@@ -265,7 +312,7 @@ fn a_private_channel_has_exactly_the_owner_and_the_holders_of_its_role_after_eve
                 story.node = story.node.crash(seed);
             }
         }
-        assert!(story.posts_saved > 0);
+        assert!(story.posts_saved > story.reports_saved && story.reports_saved > 0);
     }
 }
 

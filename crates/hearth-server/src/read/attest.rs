@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
+use hearth_core::Standing;
 use hearth_core::format::admitted;
+use hearth_core::rules::ReasonFor;
 use hearth_core::rules::seal::{LineageOf, Reported};
 use hearth_core::rules::{ClosingAt, Needless};
 use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
@@ -72,7 +74,20 @@ impl Answerer<'_> {
             report: Some(report),
             vouched: access::vouched(self.group, self.whole_since, pass)?,
             readers,
+            reason: self.reason_for(pass)?,
         })
+    }
+
+    /// Why the asker was put out, or else last timed out.
+    fn reason_for(&self, pass: &Pass) -> Result<Option<String>, Problem> {
+        let act = access::own_row(self.group, pass)?.and_then(|(_, row)| match row.standing {
+            Standing::Banned | Standing::Removed => Some(row.since),
+            _ => row.timeout.map(|it| it.seq),
+        });
+        let reason = act
+            .filter(|_| !self.stale)
+            .map(|it| self.group.memo(&ReasonFor(it)));
+        Ok(reason.transpose().map_err(unreadable)?.flatten())
     }
 
     /// Whether the seal waits for this device or its root key, or would once a member's run had made it.

@@ -139,14 +139,7 @@ async fn own_channels(
     asker: &Asker,
     line: Line<'_>,
 ) -> Vec<(GroupId, Result<Group, Problem>)> {
-    let logs_of = |it: &Group| {
-        Vec::from_iter(
-            it.core
-                .channels
-                .iter()
-                .filter_map(|it| it.private_log(group)),
-        )
-    };
+    let logs_of = |it: &Group| Vec::from_iter(it.core.private_logs(group).map(|it| it.0.log()));
     let logs = match read.seq {
         0 => match ask(replicas, GetGroup { group }, &Asker::Operator, line).await {
             Ok(whole) => logs_of(&whole),

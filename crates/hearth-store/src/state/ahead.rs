@@ -141,6 +141,7 @@ fn named_post(action: &Action) -> Option<EditId> {
         | Action::SetDoor { .. }
         | Action::Leave { .. }
         | Action::SetName { .. }
+        | Action::GiveReason { .. }
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }

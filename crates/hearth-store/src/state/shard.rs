@@ -217,8 +217,9 @@ impl Live {
             terms,
             admission,
         };
-        if (run.precedent.as_ref()).is_some_and(|it| it.proves_saving() && run.group.is_channel()) {
-            self.ready_for_return(sitting, run, entries)?;
+        let is_private_log = run.group.is_channel();
+        if is_private_log {
+            self.ready_for(sitting, run, entries)?;
         }
         let (before, Terms { rules, now_ms }) = (entries.entries().len(), terms);
         entries.reserve(run.edits.len());
@@ -244,7 +245,9 @@ impl Live {
                 .map(|edit| edit.len() + Sheaf::ROW_BYTES)
                 .sum::<usize>();
         }
-        if Survey::may_be_due(&entries.entries()[before..]) {
+        if is_private_log {
+            self.acknowledge_reports(sitting, run, (entries, before))?;
+        } else if Survey::may_be_due(&entries.entries()[before..]) {
             self.bring_channels_level(sitting, run.group, (entries, before))?;
         }
         Ok(answers)

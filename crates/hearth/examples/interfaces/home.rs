@@ -106,7 +106,15 @@ impl Interface for Home {
 
     fn ban(&mut self, place: Place, member: Did) -> Result<()> {
         let words = format!("ban {} {member}", place.group);
-        self.save(Some(place), Change::Ban { member, on: true }, &words)
+        self.save(
+            Some(place),
+            Change::Ban {
+                member,
+                on: true,
+                reason: None,
+            },
+            &words,
+        )
     }
 
     fn page(&mut self, Place { group, .. }: Place, before: u32) -> Result<Vec<Option<String>>> {

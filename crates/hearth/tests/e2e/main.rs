@@ -68,6 +68,7 @@ mod removing;
 #[cfg(target_os = "linux")]
 mod replacing;
 mod reporting;
+mod reports;
 mod resending;
 mod residents;
 mod restored;

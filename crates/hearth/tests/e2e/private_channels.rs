@@ -225,3 +225,36 @@ fn an_unseen_loss_of_the_role_keeps_the_channel_sealed_until_its_maker_is_back()
     former.fails(&["read", group, "back"]);
     assert_eq!(dev.files_holding("former", "secret").len(), 0);
 }
+
+#[test]
+fn while_it_is_lost_nothing_that_is_meant_for_it_goes_to_the_groups_own_log() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_with(&[&holder]);
+    owner.ok(&["role", "create", group, "staff", "--permissions", "hide"]);
+    owner.ok(&["role", "give", group, "staff", &holder.did()]);
+    dev.back_up_host();
+    owner.ok(&["channel", "rename", group, "general", "lobby"]);
+    owner.ok(&["channel", "create", group, "general", "--role", "staff"]);
+    let uri = &owner.post(group, "minutes");
+    assert_eq!(holder.texts(group), ["minutes"]);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    eventually("the open channel has the name again", || {
+        let list = holder.run(&["channel", "list", group]);
+        list.code == 0 && !list.out.contains("lobby")
+    });
+    assert!(
+        holder
+            .fails(&["post", group, "general", "secret plans"])
+            .contains("has lost")
+    );
+    let hiding = holder.run(&["hide", uri, "--group", group, "--json", "--wait", "0"]);
+    assert!(
+        hiding.code == 1 || hiding.json()["group"] != **group,
+        "{hiding:?}"
+    );
+    dev.restart("home-a");
+    eventually("the holder is done", || holder.run(&["flush"]).code == 0);
+}

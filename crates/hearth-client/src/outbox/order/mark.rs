@@ -120,6 +120,7 @@ impl Mark {
                 | Action::Approve { .. }
                 | Action::SetDoor { .. }
                 | Action::SetName { .. }
+                | Action::GiveReason { .. }
                 | Action::CreateInvite { .. }
                 | Action::RevokeInvite { .. }
                 | Action::CreateChannel { .. }
@@ -204,6 +205,7 @@ fn rank(action: &Action) -> Rank {
         | Action::CloseChannel { .. }
         | Action::LimitChannel { .. }
         | Action::CreateRole { .. }
+        | Action::GiveReason { .. }
         | Action::ChangeRole { .. }
         | Action::AssignRole { .. }
         | Action::Pin { .. }
@@ -258,6 +260,7 @@ fn switch(action: &Action) -> Option<u64> {
         | Action::RenameChannel { .. }
         | Action::CloseChannel { .. }
         | Action::CreateRole { .. }
+        | Action::GiveReason { .. }
         | Action::ChangeRole { .. }
         | Action::Post { .. }
         | Action::Abandon { .. }

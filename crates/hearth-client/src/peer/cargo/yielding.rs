@@ -39,6 +39,7 @@ impl UnderSeal {
             | Action::Approve { .. }
             | Action::Leave { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }

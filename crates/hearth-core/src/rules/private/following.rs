@@ -1,8 +1,8 @@
 //! The entries that bring a private channel's log level with its group.
 
 use super::group_seal;
-use super::survey::{Person, Sealing, Survey, core, hiding, name, row};
-use crate::page::{Channel, SealStep, Waivers};
+use super::survey::{Person, Room, Sealing, Survey, core, hiding, name, row};
+use crate::page::{SealStep, Waivers};
 use crate::rules::{Ledger, reset, seal};
 use crate::{Did, Effect, Entry, MemberNo, Profile, RoleNo, Standing, Within};
 
@@ -10,7 +10,7 @@ use crate::{Did, Effect, Entry, MemberNo, Profile, RoleNo, Standing, Within};
 struct Log<'a, L: Ledger> {
     ledger: &'a mut L,
     survey: &'a Survey,
-    role: RoleNo,
+    room: &'a Room,
     now_ms: u64,
     enter: fn(&mut L, Entry) -> Result<(), L::Error>,
 }
@@ -25,19 +25,18 @@ impl Survey {
         now_ms: u64,
         enter: fn(&mut L, Entry) -> Result<(), L::Error>,
     ) -> Result<(), L::Error> {
-        let channel = self.channels.iter().find(|it| it.id == within.channel);
-        let Some((channel, role)) = channel.and_then(|it| Some((it, it.private?))) else {
+        let Some(room) = self.rooms.iter().find(|it| it.within == within) else {
             return Ok(());
         };
         let mut log = Log {
             ledger,
             survey: self,
-            role,
+            room,
             now_ms,
             enter,
         };
         if log.ledger.head() == 0 {
-            let name = channel.name.clone();
+            let name = room.name.clone();
             let found = Effect::Found {
                 host: self.host,
                 profile: Profile {
@@ -51,9 +50,12 @@ impl Survey {
             return Ok(());
         }
         log.follow_seal()?;
-        log.follow_settings(channel)?;
-        (self.people.iter()).try_for_each(|it| log.follow_person(it))?;
-        log.follow_owner()
+        log.follow_settings()?;
+        // The owner comes first, so that what is known of a former one has the last word.
+        let mut people = self.people.iter();
+        (people.next().into_iter()).try_for_each(|it| log.follow_person(it))?;
+        log.follow_owner()?;
+        people.try_for_each(|it| log.follow_person(it))
     }
 }
 
@@ -126,7 +128,8 @@ impl<L: Ledger> Log<'_, L> {
     }
 
     /// The roles have the group's numbers. The channel is number 0 here.
-    fn follow_settings(&mut self, wanted: &Channel) -> Result<(), L::Error> {
+    fn follow_settings(&mut self) -> Result<(), L::Error> {
+        let wanted = self.room;
         let (core, channel, mut effects) = (core(self.ledger)?, 0, Vec::new());
         for (role, spec) in (0..).zip(&self.survey.roles) {
             if core
@@ -139,7 +142,6 @@ impl<L: Ledger> Log<'_, L> {
             }
         }
         if let Some(held) = core.channels.first() {
-            let limits = |it: &Channel| (it.read_only.is_some(), it.slow);
             if held.name != wanted.name {
                 let (name, role) = (wanted.name.clone(), None);
                 effects.push(Effect::Channel {
@@ -148,26 +150,38 @@ impl<L: Ledger> Log<'_, L> {
                     role,
                 });
             }
-            if limits(held) != limits(wanted) {
-                let (read_only, slow) = limits(wanted);
+            if (held.read_only.is_some(), held.slow) != wanted.limits {
+                let (read_only, slow) = wanted.limits;
                 effects.push(Effect::LimitChannel {
                     channel,
                     read_only,
                     slow,
                 });
             }
-            if held.closed.is_none() && wanted.closed.is_some() {
+            if held.closed.is_none() && wanted.is_closed {
                 effects.push(Effect::CloseChannel { channel });
             }
         }
         effects.into_iter().try_for_each(|it| self.write(it))
     }
 
+    fn admits(&self, roles: &[RoleNo]) -> bool {
+        roles.iter().any(|it| self.room.roles.contains(it))
+    }
+
+    /// How a member of the group stands who may not read this log.
+    fn outside(&self) -> Standing {
+        match self.room.within.is_reports() {
+            true => Standing::Left,
+            false => Standing::Removed,
+        }
+    }
+
     /// Someone who has never had access gets no row.
     fn follow_person(&mut self, person: &Person) -> Result<(), L::Error> {
         let did = person.did;
         let has_access = person.standing == Standing::Active
-            && (did == self.survey.owner || person.roles.contains(&self.role));
+            && (did == self.survey.owner || self.admits(&person.roles));
         let (member, from) = match self.ledger.author(&did)?.member {
             Some(number) => (number, row(self.ledger, number)?.map(|it| it.standing)),
             None if has_access || person.needs_number => (core(self.ledger)?.known, None),
@@ -176,6 +190,8 @@ impl<L: Ledger> Log<'_, L> {
         let to = match (person.standing, from) {
             _ if has_access => Standing::Active,
             (Standing::Banned, _) => Standing::Banned,
+            (Standing::Active, _) => self.outside(),
+            _ if self.room.within.is_reports() => Standing::Removed,
             (_, Some(out @ (Standing::Left | Standing::Removed))) => out,
             (Standing::Left, _) => Standing::Left,
             _ => Standing::Removed,
@@ -223,8 +239,8 @@ impl<L: Ledger> Log<'_, L> {
             ends,
         })?;
         match row(self.ledger, former)? {
-            Some(it) if it.standing == Standing::Active && !it.roles.contains(&self.role) => {
-                let change = (Some(it.standing), Standing::Removed);
+            Some(it) if it.standing == Standing::Active && !self.admits(&it.roles) => {
+                let change = (Some(it.standing), self.outside());
                 self.stand(former, it.did, change, (false, false))
             }
             _ => Ok(()),

@@ -11,6 +11,7 @@
 //! whether an edit, a returning edit or a sequel made the change.
 
 mod following;
+pub mod reports;
 mod survey;
 
 pub use self::survey::Survey;
@@ -28,7 +29,8 @@ pub(super) fn group_seal(host: PublicKey) -> Awaited {
     Awaited { did, key }
 }
 
-/// Whether the host may make this entry in a private channel's log, which it founds if it is the first.
+/// Whether the host may make this entry in a private channel's log, which it founds if it is the first. In a group's
+/// log it may only note that there are reports.
 ///
 /// An audit of one log cannot tell whether the group's called for it. So this checks only that it fits the state.
 pub fn may_enter<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<bool, L::Error> {
@@ -41,6 +43,9 @@ pub fn may_enter<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<bool, L::Er
             }
         );
         return Ok(is_channels && entry.is_hosts());
+    }
+    if entry.note().is_some() {
+        return Ok(reports::entry_for(ledger, entry.time_ms)?.as_ref() == Some(entry));
     }
     let core = ledger.page(PageKey::Core)?.core();
     let Some(core) = core.filter(|it| it.within.is_some() && entry.is_hosts()) else {

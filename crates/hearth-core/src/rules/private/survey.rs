@@ -1,24 +1,33 @@
 //! What a group's private channels must agree with.
 
-use crate::page::{Channel, Core, Member, PAGE_ROWS};
+use crate::page::{Core, Member, PAGE_ROWS, Readership};
 use crate::rules::{Ledger, seal};
 use crate::{
-    Did, Effect, Entry, GroupId, MemberNo, OpenRun, Page, PageKey, PublicKey, RoleNo, RoleSpec,
-    Standing, Within,
+    Did, Effect, Entry, GroupId, MemberNo, Note, OpenRun, Page, PageKey, PublicKey, RoleNo,
+    RoleSpec, Standing, Within, limits,
 };
 
 /// A group's settings and some of its members, as they are now.
 pub struct Survey {
-    pub(super) group: GroupId,
     pub(super) host: PublicKey,
     pub(super) epoch: u32,
     pub(super) owner: Did,
     pub(super) roles: Vec<RoleSpec>,
     pub(super) sealing: Sealing,
-    /// The private ones.
-    pub(super) channels: Vec<Channel>,
-    /// The owner, and those who may have changed, or be new to a channel.
+    pub(super) rooms: Vec<Room>,
+    /// The owner, and then those who may have changed, or be new to a channel.
     pub(super) people: Vec<Person>,
+}
+
+/// A private channel, or the log of reports.
+pub(super) struct Room {
+    pub(super) within: Within,
+    /// The roles whose holders read it.
+    pub(super) roles: Vec<RoleNo>,
+    pub(super) name: String,
+    /// Whether it is read-only, and its slow mode.
+    pub(super) limits: (bool, u16),
+    pub(super) is_closed: bool,
 }
 
 /// How far a group's seal has come.
@@ -68,7 +77,15 @@ impl Survey {
                 Effect::Name { .. } => numbers.extend(ledger.author(&entry.author)?.member),
                 Effect::Channel {
                     role: Some(role), ..
-                } => numbers.extend(holders(ledger, role)?),
+                } => numbers.extend(holders(ledger, &[role])?),
+                // Its holders may have become moderators, or have ceased to be.
+                Effect::Role { role, .. } if core(ledger)?.has_reports => {
+                    numbers.extend(holders(ledger, &[role])?)
+                }
+                Effect::Abandon { note: Some(_), .. } => {
+                    let roles = core(ledger)?.roles_of(Readership::Moderators);
+                    numbers.extend(holders(ledger, &roles)?);
+                }
                 _ => {}
             }
         }
@@ -80,9 +97,9 @@ impl Survey {
         Ok(Some(survey))
     }
 
-    /// What must precede a `run` that returns to a channel of `group` after a loss. It waits for its author to have a
-    /// number there, and the role that once gave them one may never come back.
-    pub fn before_return<L: Ledger>(
+    /// What must precede a `run` whose author needs a number in a private log of `group`, though they may not read it:
+    /// a report, or one that returns after a loss. The role that once gave them a number may never come back.
+    pub fn before_run<L: Ledger>(
         ledger: &mut L,
         (group, epoch): (GroupId, u32),
         run: &OpenRun,
@@ -102,22 +119,25 @@ impl Survey {
 
     /// The private channels.
     pub fn channels(&self) -> impl Iterator<Item = Within> {
-        let group = self.group;
-        (self.channels.iter()).map(move |it| Within {
-            group,
-            channel: it.id,
-        })
+        self.rooms.iter().map(|it| it.within)
     }
 
     fn of<L: Ledger>(ledger: &mut L, group: GroupId, epoch: u32) -> Result<Option<Self>, L::Error> {
         let core = core(ledger)?;
-        let channels = Vec::from_iter(
-            core.channels
-                .iter()
-                .filter(|it| it.private.is_some())
-                .cloned(),
-        );
-        let Some(host) = core.host.filter(|_| !channels.is_empty()) else {
+        let room = |(within, readers): (Within, _)| {
+            let channel = core.channel(&within.channel).map(|it| it.1);
+            Room {
+                within,
+                roles: core.roles_of(readers),
+                name: channel.map_or("reports", |it| &it.name).into(),
+                limits: channel.map_or((false, limits::REPORT_SECONDS), |it| {
+                    (it.read_only.is_some(), it.slow)
+                }),
+                is_closed: channel.is_some_and(|it| it.closed.is_some()),
+            }
+        };
+        let rooms = Vec::from_iter(core.private_logs(group).map(room));
+        let Some(host) = core.host.filter(|_| !rooms.is_empty()) else {
             return Ok(None);
         };
         let roles = core.roles.iter().map(|it| it.spec.clone()).collect();
@@ -133,13 +153,12 @@ impl Survey {
             sealing = Sealing::Whole;
         }
         Ok(person(ledger, owner)?.map(|owner| Self {
-            group,
             host,
             epoch,
             owner: owner.did,
             roles,
             sealing,
-            channels,
+            rooms,
             people: vec![owner],
         }))
     }
@@ -162,7 +181,7 @@ fn concerns_channels(entry: &Entry) -> bool {
         | Effect::Channel { .. }
         | Effect::CloseChannel { .. }
         | Effect::LimitChannel { .. } => true,
-        Effect::Abandon { .. } => entry.moves_seal(),
+        Effect::Abandon { .. } => entry.moves_seal() || entry.note() == Some(&Note::Reports {}),
         Effect::Found { .. }
         | Effect::Profile { .. }
         | Effect::Door { .. }
@@ -221,13 +240,17 @@ fn person<L: Ledger>(ledger: &mut L, number: MemberNo) -> Result<Option<Person>,
     }))
 }
 
-fn holders<L: Ledger>(ledger: &mut L, role: RoleNo) -> Result<Vec<MemberNo>, L::Error> {
+fn holders<L: Ledger>(ledger: &mut L, roles: &[RoleNo]) -> Result<Vec<MemberNo>, L::Error> {
     let mut holders = Vec::new();
     for page in 0..core(ledger)?.known.div_ceil(PAGE_ROWS) {
         if let Page::Members(rows) = ledger.page(PageKey::Members(page))? {
             let rows = (page * PAGE_ROWS..).zip(rows);
-            holders
-                .extend(rows.filter_map(|(number, it)| it.roles.contains(&role).then_some(number)));
+            holders.extend(rows.filter_map(|(number, it)| {
+                it.roles
+                    .iter()
+                    .any(|it| roles.contains(it))
+                    .then_some(number)
+            }));
         }
     }
     Ok(holders)

@@ -54,6 +54,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::HandOver { .. }
             | Action::SetDoor { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }
@@ -223,6 +224,10 @@ impl<L: Ledger> Case<'_, L> {
                 self.revoke_invite(actor, invite)
             }
             // Its name may be taken by a channel whose renaming is still to return, so both keep it.
+            Action::GiveReason { edit, ref reason } => {
+                let act = self.needs(edit)?;
+                self.give_reason(Some(act), reason)
+            }
             Action::CreateChannel { ref name } => self.channel_again(name),
             Action::CreatePrivateChannel { ref name, role } => {
                 self.needs_role(role)?;

@@ -34,7 +34,11 @@ impl Entry {
 
 /// No edit can name itself, so this means nothing else, and readers of any version can apply it.
 pub(super) fn void(edit: EditId) -> Effect {
-    Effect::Abandon { edit, seal: None }
+    Effect::Abandon {
+        edit,
+        seal: None,
+        note: None,
+    }
 }
 
 /// Waits for an edit whose id is not known, such as someone's joining.

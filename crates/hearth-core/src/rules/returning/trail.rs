@@ -199,6 +199,7 @@ impl Subject {
             | Action::CreatePrivateChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }
+            | Action::GiveReason { .. }
             | Action::Post { .. }
             | Action::Revise { .. }
             | Action::React { .. }

@@ -30,6 +30,7 @@ fn would_stop(seal: &Seal, did: Did, key: PublicKey, action: &Action) -> bool {
         | Action::Approve { .. }
         | Action::SetDoor { .. }
         | Action::SetName { .. }
+        | Action::GiveReason { .. }
         | Action::CreateInvite { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
@@ -80,6 +81,7 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
         | Action::RequestJoin { .. }
         | Action::Leave { .. }
         | Action::SetName { .. }
+        | Action::GiveReason { .. }
         | Action::RevokeInvite { .. }
         | Action::CreateChannel { .. }
         | Action::CreatePrivateChannel { .. }
@@ -291,6 +293,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Join { .. }
             | Action::RequestJoin { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::CreateChannel { .. }
             | Action::CreatePrivateChannel { .. }

@@ -285,6 +285,7 @@ fn a_stranded_edit_is_sent_again_when_the_log_shows_another_devices_copy() {
         effect: Effect::Abandon {
             edit: id(0),
             seal: None,
+            note: None,
         },
     };
     scene.waits.see(scene.now, GROUP, &entry);

@@ -35,6 +35,7 @@ impl Subject {
             | Action::CreateChannel { .. }
             | Action::CreatePrivateChannel { .. }
             | Action::CreateRole { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. } => Self::Made(id),
             Action::RenameChannel { channel: it, .. }
             | Action::CloseChannel { channel: it }

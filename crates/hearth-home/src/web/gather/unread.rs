@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use hearth_client::View;
 use hearth_core::page::{Core, HiddenAuthor, Seal};
-use hearth_core::{ChannelNo, Did, EditId, GroupId, PageKey, PostAt, Seq};
+use hearth_core::{ChannelNo, Did, EditId, GroupId, PageKey, PostAt, Seq, Within};
 use parking_lot::Mutex;
 
 use super::Look;
@@ -315,6 +315,9 @@ impl Drop for Reading {
 
 impl State {
     fn level(&self, group: GroupId, channel: EditId) -> NotifyLevel {
+        if group.is_channel() && Within::reports(channel.founded_group()).channel == channel {
+            return NotifyLevel::All;
+        }
         self.levels
             .get(&(group, channel))
             .copied()
@@ -382,6 +385,13 @@ impl Look<'_> {
             *unread = log.and_then(|it| self.unread(it).pop()).unwrap_or(*unread);
         }
         unread
+    }
+
+    /// How many reports by others are open in a group. No read mark ever passes one.
+    pub(in crate::web) fn open_reports(&self, group: GroupId) -> u32 {
+        self.unread(Within::reports(group).log())
+            .pop()
+            .map_or(0, |it| it.posts)
     }
 
     /// What is unread in each channel of one log, by number.

@@ -24,6 +24,7 @@ pub(in crate::web) struct Call {
     quiet: bool,
     clear: bool,
     stays: bool,
+    explained: bool,
     pressed: Option<bool>,
 }
 
@@ -125,6 +126,14 @@ impl Call {
         }
     }
 
+    /// Gives its change the reason that is typed in the same dialog.
+    pub(in crate::web) fn explained(self) -> Self {
+        Self {
+            explained: true,
+            ..self
+        }
+    }
+
     /// Makes the button one that is on or off.
     pub(in crate::web) fn pressed(self, on: bool) -> Self {
         let pressed = Some(on);
@@ -136,7 +145,7 @@ impl Call {
             button class=(class) type="button" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
                 data-save=[self.save] data-quiet[self.quiet] data-weigh[self.weigh]
-                data-resends=[self.resends] data-stays[self.stays] aria-pressed=[self.pressed] { (label) }
+                data-resends=[self.resends] data-stays[self.stays] data-explained[self.explained] aria-pressed=[self.pressed] { (label) }
         }
     }
 
@@ -146,7 +155,7 @@ impl Call {
             form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
                 data-quiet[self.quiet] data-clear[self.clear] data-changes=[self.changes]
-                data-weigh[self.weigh] data-resends=[self.resends] data-says=[self.says] { (fields) }
+                data-weigh[self.weigh] data-resends=[self.resends] data-says=[self.says] data-explained[self.explained] { (fields) }
         }
     }
 }

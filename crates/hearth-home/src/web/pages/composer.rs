@@ -26,7 +26,7 @@ pub(super) fn composer(group: &Group, channel: &Channel, parent: Option<PostUri>
         let timeout = group.me.as_ref().and_then(|me| group.timed_out_until(me));
         return html! {
             @if let Some(until_ms) = timeout {
-                small.rejected { "You are timed out until " (time(until_ms)) "." }
+                small.rejected { "You are timed out until " (time(until_ms)) "." (outside::reason(group.look, group.id, until_ms)) }
             } @else if channel.slow > 0 && !exempt {
                 small { "Slow mode: one post every " (channel.slow) " s. Others wait their turn." }
             }
@@ -53,7 +53,7 @@ fn join(group: &Group) -> Markup {
         _ => Some("Join this group").filter(|_| group.core.profile.open),
     };
     html! {
-        (outside::standing(group.standing))
+        (outside::standing(group.standing)) (outside::reason_if_out(group.look, group.id))
         @if is_waiting {
             " " (outside::WAITING)
             @if door.joins_per_minute > 0 { " The group limits how many can join in a minute." }

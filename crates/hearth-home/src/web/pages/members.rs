@@ -105,7 +105,7 @@ fn requests(group: &Group) -> Markup {
                         (answer(request.did, false).button("button small", "Turn away"))
                         @if group.may(Permission::Ban) {
                             @let (member, on) = (request.did, true);
-                            (Call::write(group.id, Change::Ban { member, on })
+                            (Call::write(group.id, Change::Ban { member, on, reason: None })
                                 .confirm_as(group, &Action::Ban { member, on })
                                 .button("button small danger", "Ban"))
                         }

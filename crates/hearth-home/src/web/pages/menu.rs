@@ -63,7 +63,8 @@ pub(super) async fn menu(
                     look.app
                         .db
                         .read(move |db| complaints::count(db, id))
-                        .await?,
+                        .await?
+                        + look.open_reports(id),
                 ),
                 false => None,
             };

@@ -20,8 +20,8 @@ mod search;
 mod settings;
 mod thread;
 
-use hearth_core::GroupId;
 use hearth_core::page::Channel;
+use hearth_core::{GroupId, Within};
 use maud::{Markup, html};
 
 use super::gather::{Group, Look};
@@ -156,6 +156,10 @@ async fn pane_within<'a>(
     group: &Group<'a>,
     place: &mut Place,
 ) -> Result<(Pane, Option<Group<'a>>), Error> {
+    // A notification of a report leads to that log.
+    if place.group == Some(Within::reports(group.id).log()) {
+        *place = Place::page(Some(group.id), Page::Reports);
+    }
     let is_listed = matches!(place.page, Some(Page::Search | Page::Pins));
     let is_named = |it: &&Channel| match place.group == Some(group.id) {
         true => place.page.is_none() && place.channel == Some(it.id),

@@ -1,11 +1,11 @@
 //! A group that the member cannot see, and what became of their edits to it.
 
-use hearth_core::{Action, GroupId, Standing};
+use hearth_core::{Action, GroupId, Seq, Standing};
 use maud::{Markup, html};
 
 use super::Pane;
 use crate::Error;
-use crate::api::{Change, ForgetGroup, GroupSummary, Resend, Status};
+use crate::api::{Change, ForgetGroup, GetReason, GroupSummary, Resend, Status};
 use crate::web::gather::{Look, OwnEdit};
 use crate::web::html::{Call, card, icon, unsent};
 use crate::web::place::{Page, Place};
@@ -30,6 +30,35 @@ pub(super) fn standing(standing: Option<Standing>) -> &'static str {
             "This device is revoked, or a moderator has removed or banned you."
         }
         None => "You are not a member of this group.",
+    }
+}
+
+/// The reason that a moderator gave for the member's ban, removal or timeout. `act` tells that from earlier ones.
+pub(super) fn reason(look: &Look, group: GroupId, act: Seq) -> Markup {
+    let (app, me) = (look.app.clone(), look.me.clone());
+    let ask = async move {
+        app.views
+            .reason(
+                &me,
+                GetReason {
+                    group: group.to_string(),
+                },
+            )
+            .await
+    };
+    // The page does not wait for it, and it may come a moment after the act.
+    let given = look.tab.fetch(format!("reason {group} {act}"), 0, ask);
+    html! {
+        @if let Some(reason) = given.and_then(|it| it.ok()?.reason) { span.reason { " The reason given: “" bdi { (reason) } "”" } }
+    }
+}
+
+/// The same for someone who is put out of a group, if they are.
+pub(super) fn reason_if_out(look: &Look, group: GroupId) -> Markup {
+    let seat = look.app.link.lock().seat(group, &look.me.did).copied();
+    match seat.filter(|it| matches!(it.standing, Some(Standing::Banned | Standing::Removed))) {
+        Some(seat) => reason(look, group, seat.since),
+        None => html! {},
     }
 }
 
@@ -126,7 +155,7 @@ pub(super) async fn pane(
     let unsaved = look.unsaved(Some(id)).await?;
     let content = html! {
         div.empty data-shut=[why.is_some().then_some(id)] {
-            (icon(symbol)) h2 { bdi { (title) } } p { (about) " " (how) }
+            (icon(symbol)) h2 { bdi { (title) } } p { (about) " " (how) (reason_if_out(look, id)) }
             @if was_in { small { "Its id is " code { (id) } } }
             div.row {
                 (buttons)

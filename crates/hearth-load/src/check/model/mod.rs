@@ -298,7 +298,11 @@ impl Model {
             .note_entry(request, entry.seq, entry.time_ms);
         self.liftings.note_entry(request, entry.seq, entry.time_ms);
         match request.edit.action {
-            Action::Abandon { edit } => Some(Effect::Abandon { edit, seal: None }),
+            Action::Abandon { edit } => Some(Effect::Abandon {
+                edit,
+                seal: None,
+                note: None,
+            }),
             Action::RevokeKey { key, .. } => Some(Effect::RevokeKey { key }),
             _ => (self.apply_to_guards(request, entry))
                 .or_else(|| self.apply_to_posts(request, entry))

@@ -161,6 +161,10 @@ impl Story {
 
     /// With all their owners away, the host gives each live post, and no other.
     fn check_shown(&self) {
+        for (group, reason) in &self.reports {
+            let open = self.moderator.fresh(&["reports", group]).to_string();
+            assert!(open.contains(reason), "{open} lacks {reason}");
+        }
         for group in &self.groups {
             let mut shown = self.moderator.texts(group);
             for post in self.posts.iter().filter(|it| it.group == *group) {

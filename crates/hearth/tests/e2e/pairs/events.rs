@@ -12,7 +12,7 @@ use crate::keys::add_device;
 impl Story {
     pub(super) fn draw_event(&mut self) {
         let member = self.rng.random_range(0..self.members.len());
-        match self.rng.random_range(0..32) {
+        match self.rng.random_range(0..34) {
             0..5 => self.post(member),
             5..7 => self.revise(member),
             7..9 => self.retract(member),
@@ -36,6 +36,7 @@ impl Story {
             26 => self.back_up(),
             27..29 => self.restore(),
             29..31 => self.give_or_take_role(member),
+            31..33 => self.report(member),
             _ if self.free_disk() => {}
             _ => {
                 self.diary.push("the house's disk is full".into());
@@ -161,11 +162,30 @@ impl Story {
             .choose(&mut self.rng)
             .unwrap()
         {
-            "remove" => _ = self.moderate(&["remove", group, &self.members[member].did.clone()]),
+            "remove" => {
+                let did = self.members[member].did.clone();
+                self.moderate(&["remove", group, &did, "--reason", "a rest"]);
+            }
             deed => {
                 let device = self.running_device(member);
                 self.run(member, &device, &[deed, group]);
             }
+        }
+    }
+
+    /// A member reports a post of the next one's.
+    fn report(&mut self, member: usize) {
+        let (device, reason) = (self.running_device(member), self.word("reason"));
+        let Some(at) = self.post_of((member + 1) % self.members.len()) else {
+            return;
+        };
+        let Post { uri, group, .. } = &self.posts[at].clone();
+        if self
+            .run(member, &device, &["report", uri, &reason, "--group", group])
+            .code
+            == 0
+        {
+            self.reports.push((group.clone(), reason));
         }
     }
 

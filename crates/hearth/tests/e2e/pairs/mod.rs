@@ -79,6 +79,8 @@ struct Story {
     members: Vec<Member>,
     servers: BTreeMap<String, Power>,
     posts: Vec<Post>,
+    /// The group and the reason of each report that was saved.
+    reports: Vec<(String, String)>,
     /// Makes names and texts differ.
     serial: usize,
     is_restored: bool,
@@ -127,6 +129,7 @@ impl Story {
             members: residents.iter().map(member).collect(),
             servers: [(HOUSE.into(), Power::Online)].into(),
             posts: Vec::new(),
+            reports: Vec::new(),
             serial: 0,
             is_restored: false,
             diary: vec![format!("The story of seed {seed}:")],

@@ -66,6 +66,7 @@ impl<L: Ledger> Case<'_, L> {
             | Action::Approve { .. }
             | Action::SetDoor { .. }
             | Action::SetName { .. }
+            | Action::GiveReason { .. }
             | Action::CreateInvite { .. }
             | Action::RevokeInvite { .. }
             | Action::CreateChannel { .. }

@@ -88,6 +88,7 @@ impl Value {
             | Action::CreatePrivateChannel { .. }
             | Action::CloseChannel { .. }
             | Action::CreateRole { .. }
+            | Action::GiveReason { .. }
             | Action::Post { .. }
             | Action::Revise { .. }
             | Action::React { .. }

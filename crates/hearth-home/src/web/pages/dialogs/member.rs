@@ -1,6 +1,6 @@
 //! The dialogs about one member.
 
-use hearth_core::{Action, Did, Permission, Standing};
+use hearth_core::{Action, Did, Permission, Standing, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
@@ -47,7 +47,12 @@ pub(super) fn dialog(group: &Group, did: Did) -> Content {
             @if let Some(seated) = &seated { (tags(group, seated)) }
         }
         @if let Some(seated) = seated.filter(|seated| group.outranks(seated)) {
-            @if seated.1.standing == Standing::Active { (roles(group, &seated)) (timeout(group, &seated)) }
+            @if seated.1.standing == Standing::Active { (roles(group, &seated)) }
+            @if seated.1.standing != Standing::Banned && (group.may(Permission::Remove) || group.may(Permission::Ban)) {
+                (field("Reason", html! { input #reason type="text" autocomplete="off" dir="auto" maxlength=(limits::REASON_BYTES); }))
+                small { "It is optional, and is shown to them. It stays in the audit log for good, where the whole group can read it." }
+            }
+            @if seated.1.standing == Standing::Active { (timeout(group, &seated)) }
             div { (measures(group, &seated)) }
         }
     };
@@ -82,6 +87,7 @@ fn timeout(group: &Group, seated @ (_, row): &Seated) -> Markup {
             Change::Timeout {
                 member: row.did,
                 lasts_ms: 0,
+                reason: None,
             },
         )
     };
@@ -90,7 +96,7 @@ fn timeout(group: &Group, seated @ (_, row): &Seated) -> Markup {
         button.button { "Time out" }
         @if group.timed_out_until(seated).is_some() { (call().button("button", "Lift the timeout")) }
     };
-    html! { @if group.may(Permission::Remove) { (call().form("row fields", fields)) } }
+    html! { @if group.may(Permission::Remove) { (call().explained().form("row fields", fields)) } }
 }
 
 fn measures(group: &Group, (_, row): &Seated) -> Markup {
@@ -101,20 +107,25 @@ fn measures(group: &Group, (_, row): &Seated) -> Markup {
     );
     let measure = |change, action, symbol, label: &str| {
         let call = Call::write(group.id, change).confirm_as(group, &action);
+        let call = if matches!(action, Action::HandOver { .. }) {
+            call
+        } else {
+            call.explained()
+        };
         call.button("item danger", html! { (icon(symbol)) (label) })
     };
     html! {
         @if active && group.may(Permission::Remove) {
-            (measure(Change::Remove { member }, Action::Remove { member }, "close", "Remove"))
+            (measure(Change::Remove { member, reason: None }, Action::Remove { member }, "close", "Remove"))
         }
         @if group.may(Permission::Ban) {
             @if banned {
-                (Call::write(group.id, Change::Ban { member, on: false }).button("item", html! { (icon("check")) "Lift the ban" }))
+                (Call::write(group.id, Change::Ban { member, on: false, reason: None }).button("item", html! { (icon("check")) "Lift the ban" }))
             } @else {
-                (measure(Change::Ban { member, on: true }, Action::Ban { member, on: true }, "lock", "Ban"))
+                (measure(Change::Ban { member, on: true, reason: None }, Action::Ban { member, on: true }, "lock", "Ban"))
             }
             @if group.may(Permission::Hide) && group.core.hides(&member).is_none() {
-                (measure(Change::BanAndHide { member }, Action::BanAndHide { member }, "shield", "Ban and hide all their posts"))
+                (measure(Change::BanAndHide { member, reason: None }, Action::BanAndHide { member }, "shield", "Ban and hide all their posts"))
             }
         }
         @if active && group.is_owner() {

@@ -1,17 +1,17 @@
 //! The dialogs about one post.
 
-use hearth_core::{Action, EditId, PageKey, Permission, PostAt, Standing, limits};
+use hearth_core::{Action, EditId, Permission, PostAt, Standing, limits};
 use maud::{Markup, html};
 
 use super::{Content, submit};
 use crate::Error;
-use crate::api::{Change, ReportPost};
+use crate::api::Change;
 use crate::web::gather::{Body, Group, Look, Shown};
 use crate::web::html::post::react;
 use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
 use crate::web::place::Dialog;
 use crate::web::questions::RETRACT;
-use crate::web::safety::REASON_LETTERS;
+use crate::writes::reports::REASON_LETTERS;
 
 const EMOJIS: [&str; 24] = [
     "👍", "❤️", "😂", "🎉", "🔥", "👀", "🙏", "✅", "😊", "😮", "😢", "🤔", "👏", "🙌", "💯", "🚀",
@@ -55,34 +55,21 @@ fn reactions(group: &Group, shown: &Shown) -> Content {
 }
 
 fn report(group: &Group, shown: &Shown) -> Content {
-    group.load(&[PageKey::member(group.core.owner)]);
-    let moderators = group.look.app.moderators_here(group.id, &group.look.me.did);
-    let names = Vec::from_iter(
-        moderators
-            .known
-            .iter()
-            .map(|did| Group::with_tag(group.name(did), did)),
-    );
     let fields = html! {
-        (field("What is wrong with it?", html! { textarea name="reason" required maxlength=(REASON_LETTERS) dir="auto" {} }))
+        (field("What is wrong with it?", html! { textarea name="change/report/reason" required maxlength=(REASON_LETTERS) dir="auto" {} }))
         small {
-            "Your name and your reason go only to the group's moderators who use this server"
-            @if !names.is_empty() { ", such as " bdi { (names.join(", ")) } }
-            ". They are not in the group's log."
+            "Your name, your reason and the post's address go only to the group's owner and to those who may hide posts"
+            @if group.core.within.is_some() { ", even if they are not in this channel" }
+            ". You can take the report back under My records."
         }
         (submit("Send the report"))
     };
-    let request = ReportPost {
-        group: group.id,
-        post: shown.post.uri.post,
+    let change = Change::Report {
+        post: shown.post.uri,
         reason: String::new(),
     };
-    let content = html! {
-        @if names.is_empty() && moderators.unknown.is_empty() {
-            p { "Reports reach only moderators who use the same personal server as you, and none does. You can still block the author." }
-        } @else { (Call::of(&request).says("Reported").form("stack", fields)) }
-    };
-    ("Report this post".into(), content)
+    let call = Call::write(group.id, change).quiet().says("Reported");
+    ("Report this post".into(), call.form("stack", fields))
 }
 
 fn image(group: &Group, shown: &Shown) -> Option<Content> {
@@ -144,7 +131,7 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
                     .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
             }
             @if group.may(Permission::Hide) && shown.stands() { (clearings(group, shown)) }
-            @if !own && shown.stands() && group.standing != Some(Standing::Banned) {
+            @if !own && shown.stands() && group.standing == Some(Standing::Active) {
                 button.item type="button" data-adjust="dialog=report" { (icon("alert")) "Report it" }
             }
             @if own && (shown.stands() || hidden) {

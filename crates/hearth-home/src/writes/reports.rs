@@ -1,0 +1,80 @@
+//! Reporting a post, and giving the reason for a ban, a removal or a timeout.
+
+use hearth_core::{Action, GroupId, Invalid, PostUri, Standing, Within, text};
+
+use super::Writes;
+use super::texts::{Composed, Matter};
+use crate::Error;
+use crate::api::Change;
+use crate::members::Member;
+use crate::views::reports::Accusation;
+
+/// Characters in a report's reason, at most.
+pub(crate) const REASON_LETTERS: usize = 500;
+
+impl Change {
+    /// The reason that it comes with, unless that is blank.
+    pub(super) fn reason(&self) -> Result<Option<String>, Error> {
+        let (reason, is_measure) = match self {
+            Self::Remove { reason, .. } | Self::BanAndHide { reason, .. } => (reason, true),
+            Self::Ban { reason, on, .. } => (reason, *on),
+            Self::Timeout {
+                reason, lasts_ms, ..
+            } => (reason, *lasts_ms > 0),
+            _ => return Ok(None),
+        };
+        match reason
+            .as_deref()
+            .map(str::trim)
+            .filter(|it| !text::is_blank(it))
+        {
+            Some(_) if !is_measure => Err(Error::Invalid(
+                "the lifting of a ban or a timeout takes no reason".into(),
+            )),
+            reason => Ok(reason.map(Into::into)),
+        }
+    }
+}
+
+impl Writes {
+    /// The report of a post in `log`, and the log that it goes to.
+    pub(super) fn report(
+        &self,
+        member: &Member,
+        (log, post): (GroupId, PostUri),
+        reason: String,
+    ) -> Result<(GroupId, Composed), Error> {
+        Invalid::within("a reason's length", reason.chars().count(), REASON_LETTERS)?;
+        if text::is_blank(&reason) {
+            return Err(Error::Invalid("Say what is wrong with the post.".into()));
+        }
+        let (group, standing) = {
+            let mut link = self.link.lock();
+            let group = link.group_around(log);
+            (
+                group,
+                link.seat(group, &member.did).and_then(|it| it.standing),
+            )
+        };
+        if standing != Some(Standing::Active) {
+            return Err(Error::Forbidden(
+                "Only the members of this group can report its posts.".into(),
+            ));
+        }
+        let (within, parent) = (Within::reports(group), None);
+        let matter = Matter::new(
+            Accusation { log, post, reason }.to_string(),
+            Vec::new(),
+            false,
+        )?;
+        let channel = within.channel;
+        Ok((
+            within.log(),
+            matter.pinned(|content| Action::Post {
+                channel,
+                content,
+                parent,
+            })?,
+        ))
+    }
+}
