@@ -208,7 +208,9 @@ impl Consensus {
         host.spare_fetches = MAX_FETCHES.saturating_sub(fetches);
         host.spare_returns = MAX_RETURNS;
         let lagging: usize = replicas.values().map(|r| r.lagging_followers(host)).sum();
-        host.catch_up_bytes = host.config.batch_bytes * CATCH_UP_BATCHES / lagging.max(1);
+        // A node that comes back lags in all its shards at once, before the next count.
+        let sharers = if lagging > 0 { lagging } else { replicas.len() };
+        host.catch_up_bytes = host.config.batch_bytes * CATCH_UP_BATCHES / sharers.max(1);
         host.writer.retry();
         host.writer.look |= host.is_disk_full();
         for (shard, replica) in replicas {

@@ -13,6 +13,8 @@ use serde::de::DeserializeOwned;
 
 /// The most reads that one job delays the next sync by.
 const MAX_LOADS_PER_JOB: usize = 8;
+/// A job whose changes are awaited takes no further read once it has this much to read.
+const AWAITED_LOAD_BYTES: usize = 1 << 20;
 
 /// The keys of the write-ahead log's values. Those below these are shards' numbers.
 pub(super) mod key {
@@ -158,12 +160,25 @@ impl Writer {
         self.paused = false;
     }
 
+    /// How many reads the next job takes. They may come to twice its writes, so a follower gains on any writers.
+    fn load_count(&self) -> usize {
+        let mut room_bytes = match self.has_changes() {
+            true => AWAITED_LOAD_BYTES.max(2 * self.waiting_bytes),
+            false => usize::MAX,
+        };
+        let fits = |load: &&Load| {
+            let left_bytes = room_bytes.saturating_sub(load.max_bytes);
+            std::mem::replace(&mut room_bytes, left_bytes) > 0
+        };
+        (self.loads.iter().take(MAX_LOADS_PER_JOB).take_while(fits)).count()
+    }
+
     /// The next job, if there is work. The caller has checked [`Writer::can_start`].
     pub(super) fn start(&mut self, now_ms: u64) -> Option<Job> {
         if !self.has_work() {
             return None;
         }
-        let count = self.loads.len().min(MAX_LOADS_PER_JOB);
+        let count = self.load_count();
         let loads: Vec<Load> = self.loads.drain(..count).collect();
         self.started_job += 1;
         self.look = false;
@@ -206,5 +221,29 @@ impl Writer {
             oldest: done.oldest,
         });
         done.loaded
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_is_awaited_shares_its_job_with_little_reading_but_always_with_some() {
+        let loads_beside = |is_write: bool, max_bytes| {
+            let mut writer = Writer::default();
+            for shard in 0..20 {
+                writer.load(Load {
+                    shard: crate::ShardId(shard),
+                    first_index: 1,
+                    max_bytes,
+                });
+            }
+            is_write.then(|| writer.put(key::NODE, &0));
+            writer.start(0).unwrap().loads.len()
+        };
+        let sizes = [64 << 10, 256 << 10, 4 << 20];
+        assert_eq!(sizes.map(|it| loads_beside(true, it)), [8, 4, 1]);
+        assert_eq!(sizes.map(|it| loads_beside(false, it)), [8; 3]);
     }
 }
