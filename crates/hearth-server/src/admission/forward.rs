@@ -276,8 +276,13 @@ impl<'a> Forwarder<'a> {
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
                 let curable = tempo.curable(late, trip);
-                self.window.note_answer(curable, queued, now);
+                (self.window).note_answer(curable, tempo.curable_queue(queued, late), now);
                 if tempo == Tempo::Live {
+                    count!("live_answers.all");
+                    count!("live_answers.late_ms", late.as_millis() as usize);
+                    count!("live_answers.queued_ms", queued.as_millis() as usize);
+                    count!("live_answers.trip_ms", trip.as_millis() as usize);
+                    count!("live_answers.window_edits", self.window.edits);
                     let waited = (batch.tickets.first()).map(|it| batch.made - it.arrived);
                     self.note_late(late + waited.unwrap_or_default().saturating_sub(GATE_WAIT));
                     self.undecided.note_decided();

@@ -38,6 +38,15 @@ impl Tempo {
             Self::Backlog => late,
         }
     }
+
+    /// The same for the time that it was `queued` to be applied. On cores that other work has filled, every step takes
+    /// long, and a window that stayed small for that would pass fewer live edits than come.
+    pub(super) fn curable_queue(self, queued: Duration, late: Duration) -> Duration {
+        match self {
+            Self::Live if late > DELAY_TARGET && queued < late / 2 => Duration::ZERO,
+            Self::Live | Self::Backlog => queued,
+        }
+    }
 }
 
 pub(super) struct Window {
@@ -183,6 +192,23 @@ mod tests {
         };
         assert!(!is_closed(Tempo::Live, quick));
         assert!(is_closed(Tempo::Backlog, quick) && is_closed(Tempo::Live, late));
+    }
+
+    #[test]
+    fn live_edits_get_room_where_every_step_is_slow_and_not_where_they_queue_to_be_applied() {
+        let edits_after = |tempo: Tempo, queued_ms| {
+            let (start, late) = (Instant::now(), Duration::from_millis(400));
+            let (mut window, queued) = (Window::new(start), Duration::from_millis(queued_ms));
+            for it in 1..=20 {
+                window.note_full();
+                let queued = tempo.curable_queue(queued, late);
+                window.note_answer(Duration::ZERO, queued, start + late * it);
+            }
+            window.edits
+        };
+        assert!(edits_after(Tempo::Live, 50) > 4 * FIRST_EDITS);
+        assert_eq!(edits_after(Tempo::Live, 300), MIN_EDITS);
+        assert_eq!(edits_after(Tempo::Backlog, 50), MIN_EDITS);
     }
 
     #[test]
