@@ -27,8 +27,10 @@ use crate::turns::Line;
 const PERIOD: Duration = Duration::from_secs(1);
 /// The most texts of one shard that are asked about at a time.
 const TEXTS: usize = 4096;
-/// A replica that may not come to the verdict by itself asks about a text that has stayed this long.
+/// A replica that may not come to the verdict by itself asks about a text that has stayed this long, and then this often.
 const LATE: Duration = Duration::from_secs(3);
+/// One that follows a leader and has room is only catching up, so it begins this much later.
+const CATCHING_UP: Duration = Duration::from_secs(12);
 /// What a proposal is given to reach its leader.
 const WAY: Duration = Duration::from_secs(5);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -77,11 +79,16 @@ impl Bodies {
         let mut late = BTreeMap::<_, (_, Vec<_>)>::new();
         for (edit, held) in &mut waiting.by_edit {
             let (shard, age) = (held.address.shard, now - held.came);
-            if age >= LATE && held.kind.is_cached() {
+            let lapses = held.came + KEPT_FOR + WAY;
+            let is_due = now - held.asked >= LATE || (held.asked..=now).contains(&lapses);
+            if age >= LATE && is_due && held.kind.is_cached() {
                 let (route, texts) =
                     (late.entry(shard)).or_insert_with(|| (self.node.route(shard), Vec::new()));
-                let decides = route.answers && route.is_in_step() && !held.was_lost;
-                texts.extend((!decides || age >= KEPT_FOR + WAY).then_some((edit, held)));
+                let catches_up = route.lags && route.leader.is_some() && !route.waits_for_room;
+                let decides =
+                    route.answers && route.is_in_step() || catches_up && age < CATCHING_UP;
+                let asks = !decides || held.was_lost || now >= lapses;
+                texts.extend(asks.then_some((edit, held)));
             }
         }
         let due = late.into_iter().filter(|(_, (_, texts))| !texts.is_empty());

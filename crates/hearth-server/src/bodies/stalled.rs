@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use hearth_core::{Content, EditId, GroupId, Record, Seq};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::caught_up::RENEWED_AFTER_MS;
 use super::compare::touched;
@@ -64,6 +64,7 @@ type Kept = (Shown, Option<Vec<Content>>);
 /// What is known of one replica here.
 #[derive(Default)]
 struct Watch {
+    began: Option<Instant>,
     /// What it had applied at the last look, which it cannot say while it waits for a snapshot.
     applied: Option<Option<u64>>,
     /// How far another's log of each group has been gone through.
@@ -91,6 +92,9 @@ impl Bodies {
 
     async fn erase_if_stalled(self: &Arc<Self>, shard: ShardId, watch: &mut Watch) -> Option<()> {
         self.has_any(shard).then_some(())?;
+        // One that has only just started is given as long to catch up as any other.
+        let watched = watch.began.get_or_insert_with(Instant::now).elapsed();
+        (self.caught_up.has(shard) || watched.as_millis() >= OVERDUE_MS.into()).then_some(())?;
         let horizon = self.node.with_consensus(move |it| it.horizon(shard));
         let applied = horizon.await?.map(|it| it.applied);
         if watch.applied.replace(applied) != Some(applied) {
