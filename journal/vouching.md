@@ -37,3 +37,15 @@ A relay learns each member's trusted devices with its list of members, and from 
 | The stolen device reads a group that its member joins or founds after the loss. | Trust only the key that signed the join. A member with two devices and no stored root key would then need their phrase after a disaster of years ago. |
 | It writes, and fetches its member's own texts. A moderator's could thus invite a thief, once the seal has gone. | Refuse those too. That would hold back the texts and retractions of everyone who has no root key at hand. |
 | A server that has the root key vouches for a device that a third one has revoked. | Nothing. While the third is away, the past without that revocation leaves the same bytes, and waiting would shut out everyone who has a device switched off. |
+
+### Why the stolen device's gaps were left
+
+Both ways to narrow them were worked out again, by reading, and neither was built. Nobody has reviewed this argument.
+
+**A group that is joined or founded later.** A device that knows of the revocation tells it to each group that it reaches, and a revocation in any group binds on the whole host. So the gap is open only if whoever joins has not heard of it.
+If that is the thief, the signing key is the thief's own, and trusting only that key changes nothing. If it is a third device with the root key, that vouches for the stolen one, as in the last row.
+What remains is a third device without the root key. To close that, every private group that is founded after any disaster would need vouching for good.
+
+**Writing.** A stolen device and an honest one with no root key at hand send the same bytes, and the seal's end says nothing of an ordinary member. So the host must take both devices' edits or neither's.
+It cannot refuse retractions or returning edits, by the first and fourth promises. To hold back the rest would silence every browser-only member of every public group until they find their phrase.
+In a private group that member waits already, so holding back their new edits there would cost little. That is the fix to try. It needs the rules to know whether the shard lost entries, which only the catalog does today, or a check at the gate.

@@ -108,10 +108,11 @@ impl Consensus {
         self.awaited().into_values().flatten().collect()
     }
 
-    /// Those of them that are running, on empty folders.
-    pub fn awaited_empty_nodes(&self) -> BTreeSet<NodeId> {
-        let nodes = self.awaited_nodes().into_iter();
-        nodes.filter(|it| self.host.is_present(*it)).collect()
+    /// Those [to excuse](Self::to_excuse) that are running, on empty folders, with their shards.
+    pub fn empty_to_excuse(&self) -> Vec<(ShardId, NodeId)> {
+        let all = self.to_excuse().into_iter();
+        let all = all.flat_map(|(shard, nodes)| nodes.into_iter().map(move |it| (shard, it)));
+        all.filter(|it| self.host.is_present(it.1)).collect()
     }
 
     /// Whom the operator's word must name for each shard: the [awaited](Self::awaited) nodes, and the empty ones
@@ -185,7 +186,8 @@ impl Consensus {
         let nodes = self.awaited_nodes();
         if nodes != self.told_awaited && !nodes.is_empty() {
             tracing::warn!(
-                "some shards take no writes until these nodes are back: {}. This node cannot tell \
+                "some shards take no writes until these nodes are back: {}. `hearth cluster status` \
+                 also names any that joined those shards while this node was away. This node cannot tell \
                  a reboot from an old image of its machine, and only they may know better. If they \
                  cannot be started on their own data folders, see `hearth cluster go-on`",
                 Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")

@@ -51,8 +51,7 @@ pub(super) struct Answer {
     erasing: Erasing,
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
-    /// Those of them that run on empty folders.
-    empty: BTreeSet<NodeId>,
+    holdups: Holdups,
     /// The edits a second that it decides now.
     rate: u64,
     /// The shards that wait because no majority has the same results.
@@ -74,6 +73,24 @@ pub(super) struct Answer {
     stranded: Vec<ShardId>,
     /// The data folder that it runs on, unless it is stopping.
     pub(super) folder: Option<FolderName>,
+}
+
+/// What a node knows of the shards that a reboot has stopped.
+#[derive(Default, Serialize, Deserialize)]
+struct Holdups {
+    /// Those in which it waits for its own vote.
+    waits: Vec<ShardId>,
+    /// The nodes on empty folders that hold up any shard here.
+    empty: Vec<(ShardId, NodeId)>,
+}
+
+/// Each node that waits, with each empty node that it waits for. Its own log may be too old to name that one.
+fn awaited_empty_nodes(all: &[(NodeId, Holdups)]) -> impl Iterator<Item = (NodeId, NodeId)> {
+    all.iter().flat_map(move |(node, own)| {
+        let empty = all.iter().flat_map(|it| &it.1.empty);
+        let awaited = empty.filter(move |it| own.waits.contains(&it.0) && it.1 != *node);
+        awaited.map(move |it| (*node, it.1))
+    })
 }
 
 /// A shard that the node leads.
@@ -141,7 +158,11 @@ impl Steward {
         stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
         let folder = node.with_consensus(|it| it.folder()).await;
         let is_held_up = node.with_consensus(|it| it.is_held_up()).await;
-        let empty = node.with_consensus(|it| it.awaited_empty_nodes()).await;
+        let holdups = node.with_consensus(|it| Holdups {
+            waits: it.awaited().into_keys().collect(),
+            empty: it.empty_to_excuse(),
+        });
+        let holdups = holdups.await.unwrap_or_default();
         let nodes = catalog.nodes().keys().copied();
         let is_unlinked =
             |it: &NodeId| self.away_s(*it) >= CALL_OFF_S && !node.peers().linked().contains(it);
@@ -152,7 +173,7 @@ impl Steward {
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
-            empty: empty.unwrap_or_default(),
+            holdups,
             rate: self.meter.rate(),
             disputed,
             led: led.collect(),
@@ -241,7 +262,7 @@ impl Steward {
             last_node: catalog.last_node(),
             catalog,
         };
-        let (mut inheritances, mut filled) = (Vec::new(), Vec::new());
+        let (mut inheritances, mut filled, mut holdups) = (Vec::new(), Vec::new(), Vec::new());
         let leads = self.node.route(ShardId::CATALOG).leader == Some(self.node.id());
         for (node, answer) in answers {
             let health = match answer {
@@ -250,6 +271,7 @@ impl Steward {
                         self.note_back(node);
                     }
                     inheritances.append(&mut answer.inheritances);
+                    holdups.push((node, std::mem::take(&mut answer.holdups)));
                     filled.extend(answer.filled.iter().map(|shard| (*shard, node)));
                     lacks.extend(answer.unfilled.iter().map(|shard| (*shard, node)));
                     let health = census.add(node, answer);
@@ -263,6 +285,10 @@ impl Steward {
                 None => Health::Away(self.away_s(node)),
             };
             census.outlook.nodes.insert(node, health);
+        }
+        for (node, empty) in awaited_empty_nodes(&holdups) {
+            census.awaits.entry(node).or_default().insert(empty);
+            census.empty.insert(empty);
         }
         // Both must say so, or a node that has just come back would seem cut off. One that is afar may
         // have counted no time, for want of the catalog's leader.
@@ -295,7 +321,6 @@ impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
         self.erasing.insert(node, answer.erasing);
         self.awaits.insert(node, answer.awaits);
-        self.empty.extend(answer.empty);
         self.rates.insert(node, answer.rate);
         self.disputed.extend(answer.disputed);
         for led in answer.led {
@@ -361,6 +386,21 @@ impl Census {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rebooted_node_waits_for_an_empty_one_that_only_another_replica_knows_of() {
+        let [sound, rebooted, emptied, other] = [1, 2, 3, 4].map(NodeId);
+        let knows = Holdups {
+            waits: Vec::new(),
+            empty: vec![(ShardId(0), emptied), (ShardId(1), other)],
+        };
+        let waits = Holdups {
+            waits: vec![ShardId(0)],
+            empty: Vec::new(),
+        };
+        let all = [(sound, knows), (rebooted, waits)];
+        assert!(awaited_empty_nodes(&all).eq([(rebooted, emptied)]));
+    }
 
     #[test]
     fn a_node_is_stuck_only_while_it_is_behind_and_hears_of_no_move() {
