@@ -9,6 +9,7 @@ use hearth_core::{
 };
 
 use super::access::{Access, Clearance, first_members};
+use super::cargo::LeftOut;
 use super::session::Question;
 use super::{Failure, Genuine, Line, Session, Site, Stamp};
 use crate::{Client, View};
@@ -148,7 +149,7 @@ impl<L: Line> Session<L> {
         }
         let wanted = site.foreign(found.theirs).await?;
         let ids: Vec<_> = wanted.iter().map(|stamp| stamp.id).collect();
-        let (mut ids, mut left) = (&ids[..], 0);
+        let (mut ids, mut left, mut left_out) = (&ids[..], 0, LeftOut::default());
         for _ in 0..ROUNDS {
             if ids.is_empty() {
                 break;
@@ -180,7 +181,7 @@ impl<L: Line> Session<L> {
                         edit.item.body = None;
                     }
                 }
-                cargo.take(client, group, from, edits)
+                cargo.take(client, group, from, edits, &mut left_out)
             });
             self.tally.taken += taken;
             left += refused;

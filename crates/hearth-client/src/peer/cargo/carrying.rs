@@ -279,7 +279,7 @@ impl Hold {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use hearth_core::wire::ProblemCode;
     use hearth_core::{Action, Device, SecretKey, Verdict};
 
@@ -345,7 +345,12 @@ mod tests {
     }
 
     /// Puts an edit of Ann's in the cargo, with no text.
-    fn take(ann: &Device, client: &mut Client, cargo: &mut Cargo, action: Action) -> EditId {
+    pub(in crate::peer::cargo) fn take(
+        ann: &Device,
+        client: &mut Client,
+        cargo: &mut Cargo,
+        action: Action,
+    ) -> EditId {
         let group = Some(GroupId([1; 20]));
         let draft = client.draft(ann, group, Writing::new(action, 1));
         let draft = draft.unwrap().draft;

@@ -25,6 +25,7 @@ use hearth_core::{
 use serde::{Deserialize, Serialize};
 
 use self::carrying::Trips;
+pub(crate) use self::quota::LeftOut;
 pub use self::quota::Quota;
 use self::vetoes::Veto;
 use self::yielding::UnderSeal;
@@ -264,6 +265,7 @@ impl Cargo {
         group: GroupId,
         from: Did,
         edits: Vec<Genuine>,
+        left_out: &mut LeftOut,
     ) -> (u64, u64) {
         let Some((since, mut retracted)) =
             client.view(group).map(|it| (it.seq(), retracted_in(it)))
@@ -306,7 +308,11 @@ impl Cargo {
                 serial,
             };
             let held = Held::new(&edit, parcel);
-            if room.claim(&held) {
+            let is_taken = match known {
+                Some(_) => room.claim(&held),
+                None => room.claim_in_turn(&held, left_out),
+            };
+            if is_taken {
                 hold.insert(edit.id, held);
                 taken += 1;
             } else {

@@ -1,5 +1,6 @@
 //! How much one peer can make a server keep.
 
+use foldhash::HashSet;
 use hearth_core::Did;
 
 use super::{Cargo, Held};
@@ -45,7 +46,21 @@ pub(super) struct Room {
     relayed: usize,
 }
 
+/// The authors one of whose edits there was no room for in this meeting. Their later ones may be chained to it. If
+/// room were made for those meanwhile, they would fill it, and wait for an edit that cannot come.
+#[derive(Default)]
+pub(crate) struct LeftOut(HashSet<Did>);
+
 impl Room {
+    /// [Claims](Self::claim) room for a new parcel, unless it would pass one of its author's. A withdrawal may.
+    pub(super) fn claim_in_turn(&mut self, held: &Held, left_out: &mut LeftOut) -> bool {
+        let is_taken = (held.withdraws || !left_out.0.contains(&held.author)) && self.claim(held);
+        if !is_taken {
+            left_out.0.insert(held.author);
+        }
+        is_taken
+    }
+
     fn fits(&self, bytes: usize, relayed: bool, urgent: bool) -> bool {
         let within = |used: usize, most: usize| {
             used + bytes <= most.saturating_add(usize::from(urgent) * most / 4)
@@ -132,5 +147,38 @@ impl Cargo {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{Action, Device, EditId, GroupId, SecretKey};
+
+    use super::super::carrying::tests::take;
+    use super::*;
+    use crate::{Client, Config};
+
+    #[test]
+    fn room_that_is_made_during_a_meeting_goes_to_no_edit_behind_one_that_was_left_out() {
+        let [ann, bob] = [1, 2].map(|it| Device::root(SecretKey::from_seed(&[it; 32])));
+        let (client, mut all) = (&mut Client::new(1, Config::default()), Cargo::default());
+        let post = EditId([2; 28]);
+        let edits = [
+            (&ann, Action::SetName { name: "A".into() }),
+            (&ann, Action::Leave {}),
+            (&ann, Action::Retract { post }),
+            (&bob, Action::Leave {}),
+        ];
+        let ids = edits.map(|(device, action)| take(device, client, &mut all, action));
+        let [first, later, retraction, others] = ids.map(|it| all.get(GroupId([1; 20]), it));
+        let claim = |bytes, held: Option<&Held>, left_out: &mut LeftOut| {
+            let mut room = Cargo::new(Quota::each(bytes)).room(&ann.author);
+            room.claim_in_turn(held.unwrap(), left_out)
+        };
+        let left_out = &mut LeftOut::default();
+        assert!(!claim(0, first, left_out));
+        let are_taken = [later, retraction, others].map(|it| claim(1 << 20, it, left_out));
+        assert_eq!(are_taken, [false, true, true]);
+        assert!(claim(1 << 20, first, &mut LeftOut::default()));
     }
 }
