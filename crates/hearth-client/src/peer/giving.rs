@@ -268,7 +268,7 @@ impl<S: Site> Access<'_, S> {
         mut ids: Vec<EditId>,
     ) -> Vec<Signed<Receipt>> {
         let reads = matches!(clearance, Clearance::Reader(_));
-        let mut receipts = Vec::new();
+        let (mut receipts, mut unkept) = (Vec::new(), Vec::new());
         self.site.with(|client, cargo| {
             ids.retain(|&id| {
                 let held = cargo.receipt(group, id);
@@ -276,7 +276,16 @@ impl<S: Site> Access<'_, S> {
                 let renews = reads && !self.cut_off;
                 let held = held.filter(|(_, it)| !renews || it.serial() >= client.serial());
                 let held = held.filter(|(author, _)| reads || *author == self.peer.did);
-                held.map(|(_, receipt)| receipts.push(receipt)).is_none()
+                match held {
+                    // So is one that says nothing of its text, but that is still better than none.
+                    Some((_, it)) if renews && cargo.is_unkept(group, id) => unkept.push((id, it)),
+                    Some((_, it)) => {
+                        receipts.push(it);
+                        return false;
+                    }
+                    None => {}
+                }
+                true
             });
         });
         if reads && !self.cut_off && !ids.is_empty() {
@@ -290,7 +299,11 @@ impl<S: Site> Access<'_, S> {
                     signed,
                 })
                 .await;
-            receipts.extend(found.into_iter().flat_map(|found| found.receipts));
+            let found = Vec::from_iter(found.into_iter().flat_map(|found| found.receipts));
+            let renewed = found.iter().filter_map(|it| Some(it.unverified().ok()?.id));
+            let renewed = HashSet::from_iter(renewed);
+            unkept.retain(|it| !renewed.contains(&it.0));
+            receipts.extend(found.into_iter().chain(unkept.into_iter().map(|it| it.1)));
         }
         receipts
     }

@@ -85,6 +85,10 @@ pub trait Site: Sync {
     ) -> impl Future<Output = Result<M::Output, Problem>> + Send;
     /// The member's edits to a group that have no verdict.
     fn queued(&self, group: GroupId) -> impl Future<Output = io::Result<Vec<Stamp>>> + Send;
+    /// The member's saved edits to a group whose texts the host has not said that it keeps.
+    fn unconfirmed(&self, _: GroupId) -> impl Future<Output = io::Result<Vec<EditId>>> + Send {
+        async { Ok(Vec::new()) }
+    }
     /// The member's changes to private, pending or saved, that their view does not show yet.
     fn changes_to_private(
         &self,

@@ -43,6 +43,9 @@ impl<L: Line> Session<L> {
                 left += self
                     .take_edits(access, group, clearance, own, logged)
                     .await?;
+                if access.cut_off && access.entrusts(clearance) {
+                    self.take_confirmations(site, group).await?;
+                }
             } else {
                 self.take_verdicts(site, group, &logged, &own).await?;
             }
@@ -211,6 +214,22 @@ impl<L: Line> Session<L> {
                 .into_iter()
                 .for_each(|(receipt, signed)| cargo.prove(&receipt, signed))
         });
+        Ok(())
+    }
+
+    /// Asks again about the member's texts whose receipts did not say `kept`. The host may only have been slow.
+    async fn take_confirmations(
+        &mut self,
+        site: &impl Site,
+        group: GroupId,
+    ) -> Result<(), Failure> {
+        let mut ids = site.unconfirmed(group).await?;
+        ids.truncate(limits::CALL_ITEMS);
+        let proven = self.receipts(site, group, &ids).await?;
+        let receipts = proven.iter().map(|(receipt, _)| receipt);
+        let kept = Vec::from_iter(receipts.filter(|it| it.kept && ids.contains(&it.id)));
+        self.tally.verdicts += kept.len() as u64;
+        site.settle(&kept);
         Ok(())
     }
 

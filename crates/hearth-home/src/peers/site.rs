@@ -22,7 +22,9 @@ use crate::owning::{Checked, whole_item};
 use crate::store::edits::{self, Fate, Stored};
 use crate::store::recovered::Recovered;
 use crate::store::retractions::{self, Known};
-use crate::store::{attestations, closings, members, records, returning, settings, stamps};
+use crate::store::{
+    attestations, closings, members, records, returning, settings, stamps, unconfirmed,
+};
 
 /// How long a sync waits for another, which may have stalled. After that both may fetch the same edits.
 const INTAKE_PATIENCE: Duration = Duration::from_millis(500);
@@ -85,6 +87,12 @@ impl Site for Resident {
             .db
             .read(move |db| stamps::queued(db, &did, group));
         Ok(queued.await?)
+    }
+
+    async fn unconfirmed(&self, group: GroupId) -> io::Result<Vec<EditId>> {
+        let all = self.peers.db.read(unconfirmed::numbered).await?.into_iter();
+        let own = all.filter(|it| (it.1, it.2) == (group, self.member.did));
+        Ok(own.map(|it| it.0).collect())
     }
 
     async fn changes_to_private(&self, group: GroupId) -> io::Result<Vec<EditId>> {

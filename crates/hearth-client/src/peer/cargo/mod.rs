@@ -256,6 +256,13 @@ impl Cargo {
         Some((held.author, held.parcel.receipt.clone()?))
     }
 
+    /// Whether an edit is a saved text whose receipt does not say that the host keeps it.
+    pub(super) fn is_unkept(&self, group: GroupId, id: EditId) -> bool {
+        let text = (self.get(group, id)).filter(|it| matches!(it.post, Some((_, Some(_)))));
+        let receipt = text.and_then(|it| it.parcel.receipt.as_ref()?.unverified().ok());
+        receipt.is_some_and(|it| !it.kept && matches!(it.verdict, Verdict::Saved(_)))
+    }
+
     /// Takes those of `edits` that there is room for, and returns how many are new and how many are
     /// left. A retraction erases its
     /// post's bodies even if there is none.
