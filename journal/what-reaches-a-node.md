@@ -23,6 +23,16 @@ So a relay now sends such a server its newest checkpoint, once for each connecti
 **Its servers witness nothing.** Sixteen real ones fetch each retraction, and each made two confirmed calls with a pass. At 150 retractions a second that is 4,800 calls, or more than all the calls in the table together.
 `getWitnessed` is one call whose answer is the same for all. A relay gathers those, and the node reads and signs each run once.
 
+In [a trial](experiments/witnesses/README.md), sixteen witnesses fetched each of 400 retractions through one relay in 16 seconds. One process of the tests' build held three nodes, the relay and the clients, on a crowded machine. It is one run.
+
+| | Idle | `getLog` and `getAttestations` | `getWitnessed` |
+|---|---|---|---|
+| Calls that reached a node | 0 | 12,800 | 64 |
+| Confirmations | 2 | 9,035 | 66 |
+| CPU of the whole process, s | 1.7 | 21.8 | 3.9 |
+
+The old way went first, and so also paid for the first check of each pass.
+
 ## What was measured
 
 These are messages a second at all three nodes. Each change removes its own kind, so each row is the gain of one change by itself.
@@ -42,6 +52,19 @@ Routine probes gain nothing here, since 40 readers probe less often than the new
 Most of the remaining reports were of one reader more or less, which no longer counts as news.
 
 One more run met a stall of the machine's disk, and showed the loop by accident: pings at the nodes rose from 190 to 970 a second. That is why the relay now answers them. We did not repeat the stall afterwards.
+
+### Twice the servers
+
+The target is that twice the connected servers add under 10% to the nodes' CPU. **We have not shown that at full size,** since the run with 90,000 servers had not ended after seven minutes, and gave no report. We do not know why.
+
+| Build and machine | Servers | The nodes' cores | Of those, for clients and calls |
+|---|---|---|---|
+| `9cbe2a2e`, four cores of a crowded machine | 6,000; 12,000 | 1.31; 1.31 | 0.36; 0.36 |
+| `ff232897`, the same, when it was more crowded | 6,000; 12,000 | 1.13; 1.30 | 0.31; 0.34 |
+| `ff232897`, 32 quiet cores and 2,250 edits a second | 45,000 | 2.63 | 1.12 |
+| An earlier build of these changes, the same, with another seed | 60,000 | 2.42 | 1.12 |
+
+The second row misses the target. Most of its rise is in consensus and its log, whose batches follow how busy the machine is, so we do not trust it or the first. The last two rows show no rise for a third more servers.
 
 ## A cold start
 
@@ -77,4 +100,6 @@ I expected guests to be dear, since they are many, and they hardly show in any p
 ## What is left
 
 One endorsement and one hold for each connection, and one signature for each summary, still follow the number of servers. With 60,000 servers those are 200, 210 and 440 a second for the whole host.
+On separate machines these changes did not carry the whole network. [Late probes moved feeds](bugs/late-probes-move-feeds.md) there, which made far more work than all of the above.
+Non-writing guests still move, with their offers, whenever their node is silent for a second. That was 320,000 moves in that run.
 A relay spends about 75 µs a second on each connection, with its frames. No one function has a tenth of that, and most of it seems to be the first touch of cold memory.

@@ -16,4 +16,4 @@ The feed then followed another node, which was as late. It forgot what it knew o
 - A feed that nobody watches probes only with a try from its upstream's store, which failures use up. Otherwise it joins the next round of polls, which costs one question for all.
 - The header is shown again after 1, 2, 4 and 8 seconds, and then every 15.
 
-The test is `a_relay_keeps_its_feed_at_a_node_that_is_only_late`. This loop was one of several in that run, and we do not know what the fix gains by itself.
+The test is `a_relay_keeps_its_feed_at_a_node_that_is_only_late`. With the first rule taken out it had not passed after a minute, where it takes seconds. The store has only a unit test, and the third rule has none. This loop was one of several in that run, and we do not know what the fix gains by itself.
