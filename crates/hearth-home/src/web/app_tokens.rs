@@ -22,6 +22,12 @@ impl App {
             Some(text) => Some(self.views.group_named(member, &text).await?),
             None => None,
         };
+        // Some changes that name a private channel's log act on the whole group.
+        if group.is_some_and(|it| it.is_channel()) {
+            return Err(Error::Invalid(
+                "a token cannot be limited to one channel; name its group".into(),
+            ));
+        }
         let limits = TokenLimits { read_only, group };
         Invalid::within("a token's name in bytes", name.len(), limits::NAME_BYTES)?;
         let (did, era, token) = (

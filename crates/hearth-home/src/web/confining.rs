@@ -67,11 +67,8 @@ impl App {
             fields.insert("once".into(), format!("{group} {once}").into());
         }
         for post in posts {
-            let log = self
-                .views
-                .log_with(&member, meant, post)
-                .await
-                .unwrap_or(meant);
+            let log = self.views.log_with(&member, meant, post).await;
+            let log = log.ok().filter(is_inside).ok_or_else(refusal)?;
             if self.views.check_group(&member, log, post, true).await != Ok(true) {
                 return Err(refusal());
             }

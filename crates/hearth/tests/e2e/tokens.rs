@@ -166,6 +166,26 @@ fn a_token_for_one_group_reaches_nothing_of_another() {
 }
 
 #[test]
+fn a_token_for_one_group_covers_its_private_channels_and_none_is_made_for_a_channel() {
+    let dev = Dev::start();
+    let (ann, _) = dev.members();
+    let group = &ann.found_with(&[]);
+    let bot = Program::of(&ann, &["--group", group]);
+    let save = |change: Value| {
+        let edit = bot.ok("write", json!({"change": change}))["edits"][0].take();
+        let settle = json!({"edits": [edit["id"]], "wait_ms": 600_000});
+        assert_eq!(bot.ok("settle", settle)["edits"][0]["status"], "saved");
+        edit
+    };
+    save(json!({"create_role": {"spec": {"name": "staff", "rank": 1, "permissions": []}}}));
+    save(json!({"create_channel": {"name": "office", "role": "staff"}}));
+    let post = save(json!({"post": {"channel": "office", "text": "hello"}}));
+    save(json!({"retract": {"post": post["uri"]}}));
+    let refusal = ann.fails(&["token", "create", "other", "--group", &post.text("group")]);
+    assert!(refusal.contains("one channel"), "{refusal}");
+}
+
+#[test]
 fn the_example_bot_replies_and_welcomes() {
     let mut dev = Dev::start();
     let (ann, bob) = dev.members();
