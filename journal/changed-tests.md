@@ -188,6 +188,10 @@ They also read 5c8a70fd, which has a stale view give up its texts in two more ca
 - **[The argument that no system can do better](bugs/starved-relay-keeps-text-alive.md#what-is-left) holds for a client that hears nothing from any server.** It does not cover a view that knows itself to be behind and then meets silence, which keeps its texts by choice.
   Nor does it cover the words that a search index keeps, or a starved relay beside a server that would answer.
 
+## The load tool's own tests follow its types
+
+Four unit tests of the tool changed only in how they build what they test: the lanes, the census of texts, the pretended cluster of the faults, and the interleaving of workers. No expected value changed.
+
 ## A waiver names its revisions
 
 `textless` is now [a list of places](bugs/waiver-covered-whole-run.md). Three tests of the server that set the flag now list every place of their run, which means the same.

@@ -71,7 +71,30 @@ Visible p99 was 2.6 to 5.5 s, so the tool was under a tenth of it, but more than
 The coordinator shared its machine with eight workers, and its threads waited 205 s for a core to run for 60. So it may now have a machine with no workers. The report also tells late orders from late workers, and names the machines that lagged most.
 A profile of workers in a storm, with a tenth of the network on four cores, was flat: 0.43 of their time went to checking and applying frames as real clients do, and 0.04 to the added round trip.
 
+**A machine of its own did not help.** In the next run, of `419670cc`, edits were 7 ms late at the median and 167 at p99, and even a load machine that lost 2% of its time was 140 ms behind.
+The new counts showed why: 52% of orders reached their workers late, since the planner's machine lost 57 to 84% of its time in the seconds that we looked at. It ran for 0.6 of a core, with two threads for each of 96 workers, and a busy host is slow to wake a virtual core.
+So the planner now sends its own orders, and one thread reads all workers every 2 ms. That run collapsed, with delays of minutes, and the tool's worst was 0.6 s.
+
 One delay was hidden. Idle servers queued behind every backlog on their worker, and that wait was in `notice_ms` and `erase_ms` but in no figure of the tool's own. [It is now shorter, and reported](load-tool.md#changes-to-what-is-measured-for-runs-on-many-machines).
+
+### Setting up is no quicker
+
+It took 232 s in that run, and 243 before: 24 s for groups and members, 51 for the history, and 157 for moving in. The nodes were busy throughout, on about 2.8 of their four cores.
+The history is real edits, and a wider window would change which posts they aim at. In moving in, a node spent 0.9 of a core on answering calls, mostly for first views and their texts.
+Each worker fetches every group's first view for itself, and so do all of its servers that begin together. Fewer now begin together where there are many workers; we have not measured that by itself.
+The larger step is to fetch no texts for views whose texts the tool drops anyway, or for a relay to give one first view to many. We tried neither.
+
+### The rehearsals
+
+Each had its load divided until four cores could nearly bear it, so its times mean nothing.
+
+| Plan | Machines | Result |
+|---|---|---|
+| `three-networks`, with the tool's own faults, and again with the zone cut off from outside | 9 nodes, 9 relays, 12 load machines | Every promise held in all three copies, and every text was found. The outside cut was seen from 19.96 to 26.33 s, for 20 to 26. |
+| `ten-networks`, with the power cuts from outside, one load machine never started, and one killed | 12 nodes, 20 relays, 270 load machines, in about 2,900 threads | Nine copies ran to their end and held every promise. The tenth named its lost machine, and was checked as far as it got. The largest result was 239 kB, compressed. |
+
+In the second, the leader was killed 3.7 s late, probably because slow nodes were asked in turn who led. They are now asked together.
+A power cut there only kills the processes, and drops no writes. No rehearsal finished with 30 nodes, or with more than 302 machines.
 
 ### Wrong guesses in the rehearsals
 

@@ -138,6 +138,9 @@ No workload's load or limit changed, and no check was dropped. These are all the
 | A fault that the operator makes is looked for as a silence or a restart of each machine's steward. | It excuses nothing. If it is not seen, the run is incomplete. It is accepted within 45 s of its time, and reported at the time seen. |
 | `--share-relays` is off by default. | With it, the plan and not the host keeps each copy on its own relays. A figure from such a run must say so. |
 | On several machines, `work_by_second` has one row for all workers, and one for all relays if there are over 16. Threads' times are whole microseconds. | Totals and phases are computed first, and do not change. |
+| The planner sends short batches of orders itself, and one thread reads all workers, at most every 2 ms. | The tool's own lag should fall where waking is slow. A verdict can reach the planner up to 2 ms later; its time is still the worker's. |
+| With over 32 workers of personal servers, fewer of each one's servers move in at once. | Before time 0 only. More of them begin from a neighbour's view. |
+| With `fleet`, a fault's leader is the first that a replica of the group names, with all nodes asked at once. | A kill comes nearer to its time. |
 | `orders.late_by_*` counts live orders that reached a worker after their time. | New. It tells the planner's lag from a worker's. |
 
 We left the planner's 25 ms lead alone. A longer one would hide slow links to workers, but every reaction and retraction would then aim at an older post, which is a change of load.

@@ -12,7 +12,7 @@ use serde::Deserialize;
 const TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How long a group may be without a known leader when one is asked for.
-const LEADER_LIMIT: Duration = Duration::from_secs(5);
+pub(crate) const LEADER_LIMIT: Duration = Duration::from_secs(5);
 
 /// Where a group lives. Nodes are numbered from 1.
 #[derive(Debug, Clone, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -256,9 +256,28 @@ impl Stage for Stewards {
         self.calls.line(node).latest.is_out
     }
 
+    /// All nodes are asked at once, since a few slow ones, asked in turn, would make a fault seconds late.
     fn placement(&self, group: GroupId) -> Result<Placement> {
-        let ask = |node: usize| self.admins.0[node].placement(group);
-        admin::find_leader(self.nodes(), |node| self.is_reachable(node), ask)
+        let is_reachable =
+            |number: usize| (1..=self.nodes()).contains(&number) && self.is_reachable(number - 1);
+        let deadline = Instant::now() + admin::LEADER_LIMIT;
+        loop {
+            let (sender, answers) = mpsc::channel();
+            for (number, node) in (1..).zip(&self.admins.0).filter(|it| is_reachable(it.0)) {
+                let (node, sender) = (node.clone(), sender.clone());
+                std::thread::spawn(move || sender.send((number, node.placement(group).ok()?)).ok());
+            }
+            drop(sender);
+            // Only a replica knows at first hand.
+            let mut answers = answers
+                .into_iter()
+                .filter(|(from, it)| it.replicas.contains(from));
+            if let Some((_, found)) = answers.find(|(_, it)| it.leader.is_some_and(is_reachable)) {
+                return Ok(found);
+            }
+            ensure!(Instant::now() < deadline, "the group has no leader");
+            std::thread::sleep(POLL);
+        }
     }
 
     fn holdings(&self) -> Result<Vec<Holdings>> {
