@@ -24,8 +24,8 @@ use crate::read::Caller;
 const ABSENT: Duration = Duration::from_secs(8);
 /// After this long, no client is sent to it.
 const SILENT: Duration = Duration::from_secs(3);
-/// For how long a node listens before its first deal, and then between two reviews.
-const FIRST_DEAL: Duration = Duration::from_secs(15);
+/// For how long a node listens before its first review, and then between two reviews.
+const FIRST_REVIEW: Duration = Duration::from_secs(10);
 const REVIEW: Duration = Duration::from_secs(5);
 /// The most relays, and the longest address.
 const RELAYS: usize = 1024;
@@ -55,7 +55,7 @@ impl Steering {
     fn answer(&mut self, mut ask: Steer, now: Instant) -> Steered {
         self.relays.retain(|_, it| now - it.1 < ABSENT);
         if self.relays.is_empty() {
-            (self.pools, self.next_review) = (Pools::default(), Some(now + FIRST_DEAL));
+            (self.pools, self.next_review) = (Pools::default(), Some(now + FIRST_REVIEW));
         }
         if ask.url.len() <= URL_BYTES
             && (self.relays.len() < RELAYS || self.relays.contains_key(&ask.url))

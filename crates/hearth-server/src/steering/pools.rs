@@ -15,6 +15,8 @@ const WORTH: (f64, f64) = (1.5, 1.0);
 const IMBALANCE: f64 = 1.25;
 /// That must have been so in this many reviews, unless the pool is too small. A move sends a whole relay's clients away.
 const STANDING: u32 = 12;
+/// New communities must have stood for so many reviews. While few clients are known, one seems to be several.
+const SETTLED: u32 = 5;
 
 /// Whom a pool is for: a community by its root, or all those that are too small for one.
 pub(super) type Owner = Option<GroupId>;
@@ -28,6 +30,8 @@ pub(super) struct Pools {
     pub(super) relays: BTreeMap<Owner, Vec<String>>,
     /// In how many reviews in a row one has been far busier than another.
     imbalanced: u32,
+    /// Who should have pools in place of those who do, and in how many reviews in a row that was so.
+    proposed: (Vec<Owner>, u32),
 }
 
 impl Pools {
@@ -40,7 +44,15 @@ impl Pools {
     /// Deals anew if the communities have changed. Otherwise it moves one relay at most.
     pub(super) fn review(&mut self, census: &Census) {
         let owners = self.owners(census);
+        let is_same = owners.keys().eq(&self.proposed.0);
+        self.proposed = (
+            owners.keys().copied().collect(),
+            if is_same { self.proposed.1 + 1 } else { 1 },
+        );
         if !owners.keys().eq(self.relays.keys()) {
+            if self.proposed.1 < SETTLED {
+                return;
+            }
             self.relays = owners.keys().map(|it| (*it, Vec::new())).collect();
         }
         (self.relays.values_mut()).for_each(|urls| urls.retain(|it| census.contains_key(it)));

@@ -196,3 +196,19 @@ fn relays_that_each_have_one_network_already_keep_it_though_the_networks_differ_
     }
     assert_eq!((host.run(120), host.pools()), (0, vec![8; 3]));
 }
+
+#[test]
+fn a_network_whose_first_clients_share_no_group_is_not_parted_for_that() {
+    let mut host = Host::new(&[12_000], 8, 30);
+    let all = std::mem::take(&mut host.clients);
+    let alone = |place: usize| Client {
+        groups: vec![GroupId([place as u8 % 4; 20])],
+        relay: place / 4 % 8,
+        anchor: None,
+        due: (0, 10),
+    };
+    host.clients = (0..400).map(alone).collect();
+    let moves = host.run(20);
+    host.clients.extend(all);
+    assert_eq!(moves + host.run(60), 0);
+}

@@ -17,7 +17,7 @@ use crate::feeds::founded;
 use crate::relay::network;
 use crate::support::{Client, Cluster};
 
-/// Clients are asked about after 10, 20 and 40 seconds, and the first deal comes after 15.
+/// The first deal comes after half a minute.
 const PATIENCE: Duration = Duration::from_secs(180);
 
 /// The port of a reader's server while its view is fresh there, and the network that it has come to know.
