@@ -66,6 +66,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [relays-that-answer](relays-that-answer.md): Relays that answer what their clients ask
 - [what-reaches-a-node](what-reaches-a-node.md): What relays still asked of nodes for each client, witnesses, and a cold start
 - [relay-first-seconds](relay-first-seconds.md): A relay in a storm's first seconds
+- [feeding-relays](feeding-relays.md): What feeding relays costs, and why erasures took 45 s
+- [steering](steering.md): Sending clients to the relays that follow their groups
 - [idle-bytes](idle-bytes.md): Why an idle server gets too much in a storm
 - [signed-heads](signed-heads.md): A view is fresh only on the host's word
 - [replay](replay.md): Replaying and auditing a whole log

@@ -211,3 +211,9 @@ It then gained reports, which the moderator must have at the end, and a reason w
 
 Two stories in `reporting.test.js` held the old design: that a report leaves no entry and no text on the host, and that none is taken without a moderator on the same server. The first now checks that the group's log has no word of the reason,
 and that another member can neither list nor close the report. The second now checks that such a report arrives.
+
+## Lag that has stood
+
+A relay now [tells fewer readers in vain](feeding-relays.md#dials). `relays_that_are_as_busy_as_each_other_...` therefore expects 40 to be told, where it expected 240, and still that none moves. Its model states each relay's lag as the real code does.
+A test of fetched texts passes its withdrawal as a set, and the helper that starts a relay was split in two. Neither changes what is checked.
+The proxy that drops messages can now delay them too, and drops as before.

@@ -62,6 +62,6 @@ Hearth keeps the texts and marks the view stale, and [the guarantees](../../docs
 | Count it once a greeting comes. | Every return would drop all texts before the first poll could confirm them, and the greeting can itself take over 30 s. |
 | Believe only `#cutOff` and `#unserved`, and never `unconfirmed`. | A polled group hears those only after a ping or a probe, and probes grow up to 64 s apart. A real outage could then cost the texts. Servers could say it with each poll, which would narrow the gap and not close it. |
 
-**A search index does not give up its words with the view's texts.** It erases a post only when the retraction arrives. This was read from the code, and the load tool's servers have no index.
+**A search index does not give up its words with the view's texts.** It erases a post only when the retraction arrives. This was read from the code, and the load tool's servers have no index. It has [since been fixed](index-kept-doubted-words.md).
 
 A relay that falsely reports an outage is left for another, as before. The text stays until that move has worked, and the view is marked stale.
