@@ -183,6 +183,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [counting-texts](counting-texts.md): Counting texts on the disks
 - [network-faults](network-faults.md): Dead machines and thin networks on one machine
 - [fleet](fleet.md): One command for a run on several machines
+- [sizing](sizing.md): What each kind of load costs, for an operator
 
 ## Measurements
 

@@ -90,7 +90,7 @@ Each had its load divided until four cores could nearly bear it, so its times me
 
 | Plan | Machines | Result |
 |---|---|---|
-| `three-networks`, with the tool's own faults, and again with the zone cut off from outside | 9 nodes, 9 relays, 12 load machines | Every promise held in all three copies, and every text was found. The outside cut was seen from 19.96 to 26.33 s, for 20 to 26. |
+| `three-networks`, with the tool's own faults, again with the zone cut off from outside, and again with the host steering clients | 9 nodes, 9 relays, 12 load machines | Every promise held in all three copies, and every text was found. The outside cut was seen from 19.96 to 26.33 s, for 20 to 26. |
 | `ten-networks`, with the power cuts from outside, one load machine never started, and one killed | 12 nodes, 20 relays, 270 load machines, in about 2,900 threads | Nine copies ran to their end and held every promise. The tenth named its lost machine, and was checked as far as it got. The largest result was 239 kB, compressed. |
 
 In the second, the leader was killed 3.7 s late, probably because slow nodes were asked in turn who led. They are now asked together.
