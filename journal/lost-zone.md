@@ -27,7 +27,8 @@ An earlier guess had been close. It was dropped because 2,000 simulated clients 
 A knock needs an unanswered ping, so a live edit is now followed by a ping within 0.4 s, or within as long again as it has waited. That is about one more ping for each late verdict.
 Our first knock allowed for the handshake's round trip. The trace showed 693 ms there on a starved server, where TCP's own had been 40, so it now goes by the latter.
 
-A relay had the same fault in small. False alarms double its patience with a node up to 2.4 s, but they come from one crowded link. A node that is silent on all its links is now left after 0.9 s.
+A relay had the same fault in small. False alarms double its patience with a node up to 2.4 s. We first left any node that was silent on all its links for 0.9 s. But one starved thread serves all those links, and the first run below with relays
+left a node 366 times in 14 s in which all were alive. So a relay now knocks too, after 0.8 s of that silence.
 
 ## Measured
 

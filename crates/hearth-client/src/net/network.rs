@@ -223,6 +223,13 @@ impl Network {
         self.open_as(address, &how).await
     }
 
+    /// Connects to a server's machine, and hangs up without a word.
+    pub async fn knock(&self, address: &Address) -> io::Result<()> {
+        let places = self.dialer.resolve(address).await?;
+        let dials = places.iter().map(|place| self.dialer.dial(place));
+        first_to_answer(dials).await.map(drop)
+    }
+
     pub(super) async fn open_as(&self, address: &Address, how: &Dialling) -> io::Result<WebSocket> {
         let mut places = self.dialer.resolve(address).await?;
         if how.is_shuffled {

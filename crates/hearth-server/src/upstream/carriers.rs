@@ -92,6 +92,7 @@ impl Carriers {
             opened: Notify::new(),
         });
         for upstream in carriers.routes.to_any() {
+            tokio::spawn(upstream.clone().keep_knocking());
             for (lane, beats) in LANES {
                 tokio::spawn(carriers.clone().keep_open(upstream.clone(), lane));
                 tokio::spawn(carriers.clone().keep_fit(upstream.clone(), lane, beats));

@@ -604,7 +604,7 @@ async fn watch(
         } else if is_pinged {
             silence += BEAT;
         }
-        if vigil.is_overdue(silence) {
+        if silence >= vigil.patience() {
             vigil.shun(2 * BEAT);
         }
         let is_idle = {

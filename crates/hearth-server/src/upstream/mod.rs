@@ -25,7 +25,7 @@ use hearth_core::backoff::Backoff;
 use hearth_core::wire::{Call, Hello, Problem, ProblemCode, Reply, ServerMessage};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_websockets::Message;
 
 pub(crate) use self::carriers::{Carrier, Carriers, Errand, InLobby};
@@ -52,6 +52,8 @@ const REDIAL: Duration = Duration::from_millis(200);
 const UNREACHABLE: Duration = Duration::from_secs(1);
 /// The least time between two tries to replace a link whose server cannot serve something.
 const REPLACE: Backoff = Backoff::new(1_000, 30_000);
+/// An upstream that is silent on all its links for the first time is knocked on, and has the second to accept.
+const KNOCK: (Duration, Duration) = (Duration::from_millis(800), Duration::from_millis(400));
 /// A failure to connect is logged only after this long without any.
 const QUIET_LOG: Duration = Duration::from_secs(10);
 /// The first views that one upstream is asked for at once. The rest wait here, where they end with
@@ -169,6 +171,26 @@ impl Upstream {
             biased;
             done = work => done,
             () = self.vigil.outdone_by(&others), if !others.is_empty() => Err(link::lost().into()),
+        }
+    }
+
+    /// Shuns it whenever it is silent and its machine accepts no connection, however patient false alarms have made
+    /// this server. A starved node is just as silent, but its kernel still accepts. It needs a link that is pinged.
+    async fn keep_knocking(self: Arc<Self>) {
+        let mut knocked = Instant::now();
+        loop {
+            let due = knocked.max(*self.vigil.heard.lock()) + KNOCK.0;
+            if Instant::now() < due {
+                sleep_until(due).await;
+                continue;
+            }
+            knocked = Instant::now();
+            if self.has_greeted()
+                && (timeout(KNOCK.1, self.network.knock(&self.address)).await).is_err()
+                && *self.vigil.heard.lock() < knocked
+            {
+                self.vigil.shun(UNREACHABLE);
+            }
         }
     }
 
@@ -312,6 +334,8 @@ impl Upstream {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::future::BoxFuture;
+    use hearth_client::Stream;
     use hearth_core::{Device, GroupId, Hash, SecretKey};
 
     use super::*;
@@ -323,6 +347,33 @@ mod tests {
             let (address, network) = ("127.0.0.1:1".parse().unwrap(), Network::new(Vec::new()));
             Upstream::new(name.into(), address, network, passes.clone())
         })
+    }
+
+    /// Accepts connections, or leaves them unanswered.
+    struct Machine(bool);
+
+    impl hearth_client::Dial for Machine {
+        fn dial(&self, _: &Address) -> BoxFuture<'static, std::io::Result<Box<dyn Stream>>> {
+            match self.0 {
+                true => Box::pin(async { Ok(Box::new(tokio::io::duplex(1).0) as _) }),
+                false => Box::pin(std::future::pending()),
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_upstream_is_shunned_at_once_only_if_its_machine_is_gone() {
+        for is_there in [true, false] {
+            let [mut upstream, _] = named(["silent", "other"]);
+            let network = &mut Arc::get_mut(&mut upstream).unwrap().network;
+            *network = network.clone().with_dialer(Arc::new(Machine(is_there)));
+            *upstream.greeted.lock() = Some(None);
+            tokio::spawn(upstream.clone().keep_knocking());
+            for pause_ms in [1_250, 600, 600] {
+                tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+                assert_eq!(upstream.is_shunned(), !is_there);
+            }
+        }
     }
 
     #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! An upstream that is suspect is *shunned*. Whatever waits on it goes to another, if there is one
 //! that is not shunned too, and its links stay open in case it was only slow. If it was, it is given
-//! twice as long next time. That patience is for a link that is crowded, and not for a machine that is gone.
+//! twice as long next time. That patience is for a busy server, and not for a machine that [is gone](super::Upstream::keep_knocking).
 
 use std::time::Duration;
 
@@ -18,8 +18,6 @@ use super::trials::Trials;
 
 /// How long an upstream may be silent while something waits on it.
 const SUSPICION: Backoff = Backoff::new(300, 2_400);
-/// The same at most, if it is silent on all its links.
-const GONE: Duration = Duration::from_millis(900);
 /// It must be on time for this long to take back one doubling.
 const CALM_MS: u64 = 10_000;
 /// For how long an upstream's last word shows how it stands.
@@ -60,11 +58,6 @@ impl Default for Vigil {
 impl Vigil {
     pub(super) fn patience(&self) -> Duration {
         Duration::from_millis(SUSPICION.ms(self.budget.lock().doublings()))
-    }
-
-    /// Whether a link that has owed a pong for this long makes it suspect.
-    pub(super) fn is_overdue(&self, silence: Duration) -> bool {
-        silence >= self.patience() || silence >= GONE && self.heard.lock().elapsed() >= GONE
     }
 
     /// It was heard from after a silence of this length.
@@ -134,15 +127,6 @@ mod tests {
         second.shun(7 * BEAT);
         assert!(left().await.is_err());
         assert!(left().await.is_ok());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn false_alarms_earn_no_patience_for_an_upstream_that_is_silent_on_every_link() {
-        let vigil = Vigil::default();
-        (0..5).for_each(|second| vigil.budget.lock().spend(second * 1_000));
-        assert!(!vigil.is_overdue(2 * GONE));
-        sleep(GONE).await;
-        assert!(vigil.is_overdue(GONE) && !vigil.is_overdue(BEAT));
     }
 
     #[test]

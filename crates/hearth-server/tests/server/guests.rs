@@ -140,6 +140,29 @@ async fn a_writer_and_its_offers_move_from_nodes_that_freeze() {
 }
 
 #[tokio::test]
+async fn live_edits_go_to_a_replica_that_has_lately_failed_sooner_than_to_a_node_with_none() {
+    let owner = Member::new();
+    let (lines, group, outsider, replicas) = crate::handover::with_an_outsider(&owner).await;
+    let far = Wire::to(lines.cluster.address(outsider)).await;
+    let near = Wire::to(lines.cluster.address(replicas[0])).await;
+    let relay = lines.cluster.relay(&[far.address, near.address]);
+    until_upstreams(&relay, 2).await;
+    let mut writer = connect(relay.address()).await;
+    let down_bytes = |wire: &Wire| wire.down_bytes.load(std::sync::atomic::Ordering::Relaxed);
+    // The first round has the relay ask where the group is.
+    let goes_to_the_replica = async || {
+        near.carries.send_replace(false);
+        until_upstreams(&relay, 1).await;
+        near.carries.send_replace(true);
+        until_upstreams(&relay, 2).await;
+        let before = [&near, &far].map(down_bytes);
+        writer.save(&owner.posts(group, 200)).await;
+        (down_bytes(&near) - before[0] > 2 * (down_bytes(&far) - before[1])).then_some(())
+    };
+    eventually("the replica answers them", goes_to_the_replica).await;
+}
+
+#[tokio::test]
 async fn a_retraction_passes_backlog_that_is_stuck_on_its_way_upstream() {
     passes_stuck_backlog(|_, post| Action::Retract { post }).await;
 }
