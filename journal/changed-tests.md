@@ -217,3 +217,7 @@ and that another member can neither list nor close the report. The second now ch
 A relay now [tells fewer readers in vain](feeding-relays.md#dials). `relays_that_are_as_busy_as_each_other_...` therefore expects 40 to be told, where it expected 240, and still that none moves. Its model states each relay's lag as the real code does.
 A test of fetched texts passes its withdrawal as a set, and the helper that starts a relay was split in two. Neither changes what is checked.
 The proxy that drops messages can now delay them too, and drops as before.
+
+## Backlog's least window, and its removal
+
+Three tests of `admission/window.rs` changed with [that trial](late-host-backlog.md), and are again as they were. `overdue_backlog_still_fills_its_shard` now takes its batch from a helper, and checks the same.

@@ -47,7 +47,7 @@ So the best run is 2.5 times the limit at p99, and ten times on the drain.
 
 ## What stands in the way
 
-- **The nodes' threads queue for cores while a quarter of those cores are idle.** No node used much more than three of its four. We have not found why, and that comes first: see [the guess](two-gates.md#what-the-runs-say-about-the-limits).
+- **The nodes' threads queue for cores while a quarter of those cores are idle.** No node used much more than three of its four. We have not found why, and that comes first: see [the guess](two-gates.md#what-the-runs-say-about-the-limits). [A later page](waiting-for-cores.md) has a likelier cause.
 - **The nodes' profile is flat.** A live edit still costs about six times its floor, and one of backlog nearly five. Sockets and their tasks are the largest part.
 - **The relays and the load tool are both full,** and two thirds of a relay's time in calm is the kernel's sending. Only fewer sends can lower that, and [io_uring did not](shortcut.md).
 - **A slower machine doubles every figure,** as the third column shows, since nothing has slack in the storm.
