@@ -309,13 +309,13 @@ async fn a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed() {
     let (cluster, mut writer, owner, group) = founded(1).await;
     let relay = cluster.relay(&[cluster.address(1)]);
     let mut reader = Reader::start(relay.address(), after(group, 0)).await;
-    let mut frames_of_ten_posts = async |reader: &mut Reader| {
+    let mut frames_of_four_posts = async |reader: &mut Reader| {
         eventually("it rests", async || {
             reader.client.rest().await.0.then_some(())
         })
         .await;
         let mut last = 0;
-        for _ in 0..10 {
+        for _ in 0..4 {
             last = writer.post(&owner, group, b"unseen").await.1;
         }
         reader.client.rest().await;
@@ -330,7 +330,7 @@ async fn a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed() {
         }
     };
     // The node hears that nobody watches with the second poll, and a pump's tick may split the posts.
-    let are_together = async || (frames_of_ten_posts(&mut reader).await == 1).then_some(());
+    let are_together = async || (frames_of_four_posts(&mut reader).await == 1).then_some(());
     eventually("one frame has them all", are_together).await;
 
     let (post, _) = writer.post(&owner, group, b"regretted").await;

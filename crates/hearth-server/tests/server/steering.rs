@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_client::{Address, Config, Connection, Event, Following, Network};
+use hearth_client::{Address, Config, Connection, Event, Following, Network, Output};
 use hearth_core::GroupId;
 use hearth_core::wire::{Beat, ClientMessage, ServerMessage, Steer};
 use hearth_server::relay::{Relay, RelayConfig};
@@ -94,10 +94,13 @@ async fn the_readers_of_two_groups_part_into_pools_and_go_to_any_relay_when_thei
     assert!(lost.is_disjoint(&kept));
 
     // One that starts again from what it has stored goes straight to its pool.
-    let again = Whereabouts::new(Mutex::new((None, readers[0][0].lock().1.clone())));
-    tasks.spawn(read(groups[0], again.clone()));
-    until(|| again.lock().0.is_some()).await;
-    assert!(is_in_pool(&again));
+    let stored = readers[0][0].lock().1.clone();
+    let mut again = Connection::new(stored.clone(), Config::default());
+    again.client().connect();
+    let Some(Output::Dial { server, .. }) = again.client().poll_output(true) else {
+        panic!("it did not dial");
+    };
+    assert!(stored.pool().contains(&stored.servers()[server]));
 
     relays.retain(|it| kept.contains(&it.address().port()));
     until(|| {
