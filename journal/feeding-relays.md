@@ -68,6 +68,23 @@ We had expected sealing to dominate. But most groups have under one edit a secon
 
 A node's gathering of 250 ms [did harm on separate machines](bugs/late-poll-confirmed-nothing.md), and is now 100 ms.
 
+## On separate machines
+
+These are single runs of `whole-network`, each on other machines and with everybody's changes, the load tool's too. The second collapsed, [partly by these](bugs/late-poll-confirmed-nothing.md). In the third, the nodes lost 12 to 27% of their time to their hosts.
+
+| | `a733125f` | Seed 783101 | Seed 783102 |
+|---|---|---|---|
+| Erasing in the hot group, s: p99; slowest | 45; 56 | Not read | 19; **34** |
+| The slowest everyday erasure, s | 31 | Never | 28 |
+| Dials: lagging; silent; overdue | 13,049; 11,846; 189 | 5,074; 17,071; 22,567 | 1,621; 1,955; 0 |
+| Relays' probes that were given up | 1,305 | 280,923 | 1,045 |
+| Views that did not settle, the storm being undrained | 81,652 | 87,350 | 79,117 |
+
+Two things stand out in the last, and neither is fixed.
+
+- **A relay's round goes at the pace of its slowest node,** and rounds do not overlap. A node got 3 to 11 polls a second under load, where 16 are due. That is the likeliest reason why notice still took 20 s at p99. A poll should wait only for the links of its own groups, and each link should have its own rounds.
+- **Most groups seem to be sealed on all three nodes.** In calm they sealed 1,600 to 2,600 frames a second, for 500 everyday edits and one hot group. A feed stays at any node that holds its group, so relays drift apart with each failover. Moving quiet feeds back to their shard's reader, a few a second, might save 0.1 cores on each node.
+
 ## What was not built
 
 | Idea | Why not |
