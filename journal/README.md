@@ -123,6 +123,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [upgrades](upgrades.md): Hosts and members on different releases
 - [bots](bots.md): The local API's schema, limited tokens, and plain fields in `follow`
 - [upgrade-command](upgrade-command.md): Restarting all nodes together with a new program
+- [checking-private-channels](checking-private-channels.md): Trying to read private channels and reports from outside
 - [tickets](tickets.md): Ending the wait after a clean reboot beside a dead node
 - [limits-reviewed](limits-reviewed.md): Five known issues that no system can fix
 - [limits-and-status](limits-and-status.md): Limits on clients, and the status page

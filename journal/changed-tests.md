@@ -221,3 +221,7 @@ The proxy that drops messages can now delay them too, and drops as before.
 ## Backlog's least window, and its removal
 
 Three tests of `admission/window.rs` changed with [that trial](late-host-backlog.md), and are again as they were. `overdue_backlog_still_fills_its_shard` now takes its batch from a helper, and checks the same.
+
+## Limited tokens and the schema
+
+No check was changed. One test of `bots.rs` gives `CreateToken` its new fields' defaults, and one of `catalog/tests/moves.rs` names the type of a sum.

@@ -19,41 +19,51 @@ use crate::turns::Line;
 /// A disk that takes longer to erase is reported. The erasure goes on.
 const ERASURE_WAIT: Duration = Duration::from_secs(2);
 
-/// Asks a replica whether a group has a post.
+/// Asks a replica which of a group's logs has a post: its own, or a private channel's.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HasPost(GroupId, EditId);
 
 impl Request for HasPost {
     const NAME: &'static str = "has post";
-    /// `None` if no majority confirms the answer.
-    type Reply = Option<bool>;
+    /// That log, or none. It is `None` if no majority confirms the answer.
+    type Reply = Option<Vec<GroupId>>;
 }
 
 impl Bodies {
-    /// Whether a majority confirms that `group` has no such post.
-    pub(crate) async fn lacks_post(&self, group: GroupId, post: EditId) -> bool {
+    /// The log of `group`'s that has a post, unless a majority confirms that none has. With no answer, it is `group`.
+    pub(crate) async fn log_with(&self, group: GroupId, post: EditId) -> Option<GroupId> {
         let replicas = self.node.shard_of(&group).map(|it| self.node.replicas(it));
         let (peers, question) = (self.node.peers(), HasPost(group, post));
         for node in replicas.unwrap_or_default() {
             let ask = peers.ask_within(super::fetch::NODE_WAIT, node, &question);
-            if let Ok(Ok(Some(has))) = tokio::time::timeout(super::fetch::NODE_WAIT, ask).await {
-                return !has;
+            if let Ok(Ok(Some(logs))) = tokio::time::timeout(super::fetch::NODE_WAIT, ask).await {
+                return logs.first().copied();
             }
         }
-        false
+        Some(group)
     }
 
     #[expect(
         clippy::indexing_slicing,
         reason = "a read gives one result for each key"
     )]
-    pub(super) async fn has_post(self: Arc<Self>, HasPost(group, post): HasPost) -> Option<bool> {
+    pub(super) async fn has_post(
+        self: Arc<Self>,
+        HasPost(group, post): HasPost,
+    ) -> Option<Vec<GroupId>> {
         let shard = self.node.shard_of(&group)?;
         self.confirm(shard).await?;
         let look = move |this: &Self| {
-            let group = this.node.machine().group(shard, group).ok()?;
-            let (_, found) = group.posts(&[post]).ok()?;
-            (this.node.route(shard).answers).then(|| found[0].is_some())
+            let machine = this.node.machine();
+            let mut channels = machine.groups(shard).ok()?;
+            channels.retain(|it| it.is_channel() && group.family().contains(it));
+            for log in [group].into_iter().chain(channels) {
+                let (_, found) = machine.group(shard, log).ok()?.posts(&[post]).ok()?;
+                if found[0].is_some() {
+                    return (this.node.route(shard).answers).then(|| vec![log]);
+                }
+            }
+            (this.node.route(shard).answers).then(Vec::new)
         };
         self.read(Line::Relays, look).await.ok()?
     }

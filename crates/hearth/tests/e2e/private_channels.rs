@@ -258,3 +258,17 @@ fn while_it_is_lost_nothing_that_is_meant_for_it_goes_to_the_groups_own_log() {
     dev.restart("home-a");
     eventually("the holder is done", || holder.run(&["flush"]).code == 0);
 }
+
+#[test]
+fn the_operator_purges_a_post_there_by_naming_its_group() {
+    let dev = Dev::start();
+    let (ann, _) = dev.members();
+    let group = &ann.found_with(&[]);
+    open_back_room(&ann, group, &[]);
+    let uri = &ann.ok(&["post", group, "back", "forbidden"]).text("uri");
+    dev.order("node-1", &["purge", group, uri]);
+    eventually("no node has it", || {
+        let is_clear = |node: &&str| dev.files_holding(node, "forbidden").is_empty();
+        crate::harness::NODES.iter().all(is_clear)
+    });
+}

@@ -96,13 +96,16 @@ pub(super) async fn remind(
 }
 
 pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json<Extent>, Failure> {
-    let order = xrpc::input(body).await?;
+    let mut order = xrpc::input(body).await?;
     if let Order::Purge(group, post) = order
         && !admin.node.catalog().orders().has(order)
-        && admin.bodies.lacks_post(group, post).await
     {
         let advice = "that group has no such post, so nothing was purged; check both";
-        return Err(ProblemCode::NotFound.because(advice).into());
+        let log = admin.bodies.log_with(group, post).await;
+        order = Order::Purge(
+            log.ok_or_else(|| ProblemCode::NotFound.because(advice))?,
+            post,
+        );
     }
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
     let extent = orders::spread(&admin.node, order, ordered.map_err(|_| no_majority())??).await;
