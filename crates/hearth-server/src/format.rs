@@ -39,6 +39,11 @@ fn marks(folder: &Path) -> Result<Vec<u32>> {
     Ok(marks)
 }
 
+/// Whether some node has run on a data folder, in a format that this program reads.
+pub(crate) fn is_used(folder: &Path) -> bool {
+    marks(folder).is_ok_and(|marks| !marks.is_empty())
+}
+
 /// Whether an earlier release was the last to use a data folder.
 pub(crate) fn is_older(folder: &Path) -> bool {
     marks(folder).is_ok_and(|marks| marks.iter().max().is_some_and(|&it| it < FORMAT))

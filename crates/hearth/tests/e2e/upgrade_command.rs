@@ -139,6 +139,9 @@ fn no_node_restarts_if_one_is_away_or_cannot_run_what_the_others_have() {
     let settings = fs::read_to_string(dev.config("node-3")).unwrap();
     fs::write(dev.config("node-3"), format!("misspelt = 1\n{settings}")).unwrap();
     is_refused(&dev, "misspelt");
+    let astray = settings.replace(r#"data = "data""#, r#"data = "elsewhere""#);
+    fs::write(dev.config("node-3"), astray).unwrap();
+    is_refused(&dev, "elsewhere holds no node's data");
     fs::remove_file(program(&dev, "node-3")).unwrap();
     is_refused(&dev, "cannot run");
     dev.kill("node-3");

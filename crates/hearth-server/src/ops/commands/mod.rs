@@ -95,6 +95,12 @@ impl ServerArgs {
             config.tls.as_ref().map(sound_certificate).transpose()?;
             Credentials::load(&config.credentials)?;
             if self.check_upgrade {
+                // The settings may have been edited since the node started.
+                ensure!(
+                    crate::format::is_used(&config.data),
+                    "{} holds no node's data that this program reads; check the setting `data`",
+                    config.data.display()
+                );
                 println!("{}", serde_json::to_string(&Release::own())?);
             } else {
                 runtime.block_on(upgrade::check(&config))?;
