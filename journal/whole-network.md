@@ -114,3 +114,4 @@ Relays now keep most of a crowd's routine calls from the nodes, and backlog keep
 2. In that run every thread, on every machine, waited for a core three times as long as it ran, beside idle cores. Is that the virtual machines' doing? Three machines of four cores answer that in a minute, with a small program that only passes work among threads.
 3. With that run's loops removed, does every edit get its verdict? This time we start eight spare machines, and leave out those that lose most to their hosts.
 4. That run did not collapse, but Hearth got only about two of each node's four cores, and the storm did not drain. Is the limit the cores, or the design? The same run with nodes of eight cores tells.
+5. With those nodes the relays were full instead, and the nodes half idle. Do 16 relays and those nodes carry the network? The programs are the same.
