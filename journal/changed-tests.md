@@ -201,6 +201,8 @@ Four unit tests of the tool changed only in how they build what they test: the l
 It has a third group, whose only channel that members write to is private, and one more event, the giving or taking of its role. So each seed now draws another story. No check, limit or wait changed, and no seed had failed.
 It then gained reports, which the moderator must have at the end, and a reason with each removal. Seeds 105 and 121 had [found a bug](bugs/lost-private-channel-leads-to-the-open-log.md) before that, which has a test of its own.
 
+It then gained reports, which the moderator must have at the end, and a reason with each removal. Seeds 105 and 121 had [found a bug](bugs/lost-private-channel-leads-to-the-open-log.md) before that, which has a test of its own.
+
 ## Audiences are reported on change
 
 A report of an audience [now stands until the next](what-reaches-a-node.md), so the unit test `the_worst_audience_counts_until_it_is_no_longer_reported` tested a rule that is gone. Two tests of the new rule replace it, and still assert that a lack of room lapses.

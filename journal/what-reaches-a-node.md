@@ -101,5 +101,5 @@ I expected guests to be dear, since they are many, and they hardly show in any p
 
 One endorsement and one hold for each connection, and one signature for each summary, still follow the number of servers. With 60,000 servers those are 200, 210 and 440 a second for the whole host.
 On separate machines these changes did not carry the whole network. [Late probes moved feeds](bugs/late-probes-move-feeds.md) there, which made far more work than all of the above.
-Non-writing guests still move, with their offers, whenever their node is silent for a second. That was 320,000 moves in that run.
+Guests that are not writing [now stay at a late node](bugs/late-node-moves-every-guest.md), but still move with their offers when their link ends.
 A relay spends about 75 µs a second on each connection, with its frames. No one function has a tenth of that, and most of it seems to be the first touch of cold memory.

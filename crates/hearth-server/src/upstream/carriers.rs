@@ -1,8 +1,9 @@
 //! The links that carry a relay's clients: two to each upstream, always open.
 //!
 //! One is for edits that a member waits for, and for retractions. The other is for backlog and
-//! bodies, so those never stand before them, in any queue on the way. A guest whose link ends, or
-//! whose upstream is unfit while another is not, is told, and moves to a link that is open already.
+//! bodies, so those never stand before them, in any queue on the way. A guest whose link ends is
+//! told, and moves to a link that is open already. So does one that waits for an answer from an upstream
+//! that is unfit while another is not. The rest stay, or one late node would make work for all the others.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,9 +19,11 @@ use super::{Lane, Link, Routes, Upstream};
 
 /// How often an upstream that is down is dialled.
 const REDIAL: Duration = Duration::from_millis(400);
-/// The lanes, and for how many beats an upstream may be unfit before its guests leave each. A backlog
+/// The lanes, and for how many beats an upstream may be unfit before its writers leave each. A backlog
 /// can wait, and costs more to send again.
 const LANES: [(Lane, u32); 2] = [(Lane::Live, 1), (Lane::Bulk, 10)];
+/// After this many beats on end its other guests leave too, since their offers may be out of other nodes' reach.
+const LASTING_BEATS: u32 = 300;
 
 /// A client shows and offers all anew when it moves, so a lobby must be this much more than twice as full as another.
 const WORTH_A_MOVE: usize = 16;
@@ -59,6 +62,11 @@ impl Carrier {
         let is_sound = self.link.is_open() && !self.upstream.is_shunned();
         let excuses = self.upstream.vigil.excuses.lock();
         is_sound && !excuses.is_cut_off() && !group.is_some_and(|it| excuses.is_recent(it))
+    }
+
+    /// Whether it has been unfit for so long that its writers are being sent away.
+    pub(crate) fn is_avoided(&self) -> bool {
+        self.link.is_avoided.load(Relaxed)
     }
 
     pub(crate) fn is_cut_off(&self) -> bool {
@@ -127,12 +135,19 @@ impl Carriers {
         let mut unfit_beats = 0;
         loop {
             sleep(BEAT).await;
-            let unfit = self.to(&upstream, lane).filter(|it| !it.is_fit(None));
-            unfit_beats = unfit.as_ref().map_or(0, |_| unfit_beats + 1);
-            if let Some(unfit) = unfit.filter(|_| unfit_beats >= most_beats)
-                && self.has_fit(lane, None)
-            {
-                unfit.link.send_guests_away();
+            let Some(carrier) = self.to(&upstream, lane) else {
+                continue;
+            };
+            unfit_beats = match carrier.is_fit(None) {
+                true => 0,
+                false => unfit_beats + 1,
+            };
+            let is_avoided = unfit_beats >= most_beats && self.has_fit(lane, None);
+            carrier.link.is_avoided.store(is_avoided, Relaxed);
+            if is_avoided && (carrier.is_cut_off() || unfit_beats >= LASTING_BEATS) {
+                carrier.link.send_guests_away();
+            } else if is_avoided {
+                carrier.link.send_awaiting_guests_away();
             }
         }
     }

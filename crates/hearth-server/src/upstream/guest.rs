@@ -31,6 +31,7 @@ pub(crate) struct Guest {
     inbox: mpsc::Receiver<Bytes>,
     unsent: VecDeque<(Bytes, Haste)>,
     unsent_bytes: usize,
+    is_awaiting: bool,
     /// The first of those, waiting for its turn.
     turn: Option<BoxFuture<'static, Result<OwnedSemaphorePermit, AcquireError>>>,
 }
@@ -44,6 +45,7 @@ impl Guest {
             inbox,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
+            is_awaiting: false,
             turn: None,
         }
     }
@@ -57,6 +59,13 @@ impl Guest {
 
     pub(crate) fn unsent_bytes(&self) -> usize {
         self.unsent_bytes
+    }
+
+    /// Only a guest that waits for an answer is sent away from a server that is merely late.
+    pub(crate) fn set_awaiting(&mut self, is_awaiting: bool) {
+        if std::mem::replace(&mut self.is_awaiting, is_awaiting) != is_awaiting {
+            self.link.set_awaiting(self.id, is_awaiting);
+        }
     }
 
     /// Whether the link has ended, or has sent this guest away.

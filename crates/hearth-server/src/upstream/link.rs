@@ -60,6 +60,8 @@ pub(crate) struct Link {
     hello: Hello,
     pub(super) opened: Instant,
     pub(super) guests_room: Arc<Semaphore>,
+    /// Whether guests that need an answer should seek it elsewhere.
+    pub(super) is_avoided: AtomicBool,
     vigil: Arc<Vigil>,
     next_token: AtomicU64,
     waiting: Arc<Mutex<Waiting>>,
@@ -75,6 +77,8 @@ struct Waiting {
     /// For each followed group: a token from when it was followed, and the head that was last listed.
     listed: HashMap<GroupId, (u64, Option<Confirmed>)>,
     guests: HashMap<u64, mpsc::Sender<Bytes>>,
+    /// The guests that wait for an answer.
+    awaiting: HashSet<u64>,
     shards: Option<watch::Sender<Shards>>,
     /// When the connection was lost, or the server's reason for ending it.
     ended: Option<Result<Instant, Problem>>,
@@ -122,6 +126,7 @@ impl Link {
             hello,
             opened: Instant::now(),
             guests_room: Arc::new(Semaphore::new(guest::QUEUED_BYTES)),
+            is_avoided: AtomicBool::new(false),
             vigil,
             next_token: AtomicU64::new(0),
             waiting,
@@ -190,6 +195,7 @@ impl Link {
         let left = ClientMessage::Carried(Carried { guest, bytes, more });
         let mut waiting = self.waiting.lock();
         waiting.guests.remove(&guest);
+        waiting.awaiting.remove(&guest);
         if self.send(left).is_err() {
             // The server would keep the guest for as long as the link lasts.
             waiting.is_spoilt = true;
@@ -198,6 +204,21 @@ impl Link {
 
     pub(super) fn send_guests_away(&self) {
         self.waiting.lock().guests.clear();
+    }
+
+    pub(super) fn set_awaiting(&self, guest: u64, is_awaiting: bool) {
+        let awaiting = &mut self.waiting.lock().awaiting;
+        match is_awaiting {
+            true => awaiting.insert(guest),
+            false => awaiting.remove(&guest),
+        };
+    }
+
+    pub(super) fn send_awaiting_guests_away(&self) {
+        let waiting = &mut *self.waiting.lock();
+        for guest in waiting.awaiting.drain() {
+            waiting.guests.remove(&guest);
+        }
     }
 
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {

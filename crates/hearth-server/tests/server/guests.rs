@@ -163,6 +163,41 @@ async fn live_edits_go_to_a_replica_that_has_lately_failed_sooner_than_to_a_node
 }
 
 #[tokio::test]
+async fn a_client_stays_at_a_late_upstream_until_it_writes() {
+    const IDLE: u64 = 30;
+    let count = |name| *hearth_client::counts::all().get(name).unwrap_or(&0);
+    let (cluster, _, owner, group) = founded(1).await;
+    let node = cluster.address(1);
+    let (late, spare) = (Wire::to(node).await, Wire::to(node).await);
+    spare.carries.send_replace(false);
+    let relay = cluster.relay(&[late.address, spare.address]);
+    until_upstreams(&relay, 1).await;
+    // Its link goes on being heard, so the two that are held last.
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    reader.head().await;
+    let mut idle = Vec::new();
+    for _ in 0..IDLE {
+        let mut holder = connect(relay.address()).await;
+        post_and_hold(&mut holder, &owner, group).await;
+        idle.push(holder);
+    }
+    let mut writer = connect(relay.address()).await;
+    writer.save(&owner.backlog(group, 1, 1)).await;
+
+    late.holds_over_bytes.send_replace(2_000);
+    let runs = [owner.posts(group, 40), owner.backlog(group, 1, 32)].concat();
+    writer.send_runs(&runs).await;
+    until_upstreams(&relay, 0).await;
+    spare.carries.send_replace(true);
+    writer.outcomes(runs.len()).await;
+    // Its home is behind a link that is held, so this is saved only if it moves.
+    idle[0].save(&owner.backlog(group, 1, 1)).await;
+    // On a stalled machine the relay may give up a link, and then all rightly move.
+    let moved = count("guests_moved");
+    assert!(moved < IDLE || count("upstream_links_ended") > 0, "{moved}");
+}
+
+#[tokio::test]
 async fn a_retraction_passes_backlog_that_is_stuck_on_its_way_upstream() {
     passes_stuck_backlog(|_, post| Action::Retract { post }).await;
 }

@@ -106,7 +106,11 @@ impl Seat {
 
     /// Whether nothing that it was sent still needs an answer.
     pub(super) fn is_idle(&self) -> bool {
-        self.flights.is_empty() && self.pings.is_empty() && !self.guest.is_lost()
+        !self.is_awaiting() && !self.guest.is_lost()
+    }
+
+    fn is_awaiting(&self) -> bool {
+        !self.flights.is_empty() || !self.pings.is_empty()
     }
 
     pub(super) fn has_backlog(&self) -> bool {
@@ -142,6 +146,7 @@ impl Seat {
         self.has_new_bulk |= flight.kind.is_bulk();
         self.flights.push_back(flight);
         self.unsent += 1;
+        self.guest.set_awaiting(true);
     }
 
     pub(super) fn send_runs(&mut self) {
@@ -196,6 +201,7 @@ impl Seat {
         if self.flights.is_empty() {
             self.flights.shrink_to(4);
         }
+        self.guest.set_awaiting(self.is_awaiting());
         is_kept_waiting
     }
 
@@ -229,12 +235,15 @@ impl Seat {
 
     pub(super) fn send_ping(&mut self, theirs: Option<Beat>) {
         self.pings.push_back(theirs);
+        self.guest.set_awaiting(true);
         self.guest.send(&ClientMessage::Ping(Beat { token: 0 }));
     }
 
     /// The pong that the client is now due, if any.
     pub(super) fn ponged(&mut self) -> Option<Beat> {
-        self.pings.pop_front()?
+        let theirs = self.pings.pop_front();
+        self.guest.set_awaiting(self.is_awaiting());
+        theirs?
     }
 
     /// The runs, and the client's pings behind them.
