@@ -166,6 +166,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-sends-and-texts](checking-sends-and-texts.md): Checking the shortcut for sends, and the syncs of texts
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [checking-tickets-upgrade-and-tokens](checking-tickets-upgrade-and-tokens.md): Checking those, and the operators' pages, from outside
+- [checking-what-reaches-a-node](checking-what-reaches-a-node.md): Checking witnesses, shared rounds and fewer proofs from outside
 - [pairs](pairs.md): Members' records through random sequences of events
 - [promises-seal-and-overload](promises-seal-and-overload.md): Checking the seal and the overload work from outside
 - [simulator](simulator.md): The simulator, and what it found

@@ -5,7 +5,8 @@
 //! or doze, new entries wait unsealed, and a round of polls or a probe has them sealed together. So such a group costs
 //! one signature and one message for each round at most, and counts as no audience.
 //!
-//! Safety: whoever needs the feed to reach a head hurries it. An entry that takes back a text or an access never waits.
+//! Safety: whoever needs the feed to reach a head hurries it. A member's entry that takes back a post or an access never
+//! waits. A revision may, and so may the host's own entry in a private channel, but nothing that comes after passes it.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

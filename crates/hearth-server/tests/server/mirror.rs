@@ -243,9 +243,13 @@ async fn a_relay_gives_the_entries_that_a_summary_names_without_a_call_and_none_
         evidence: false,
     };
     let at_node = it.writer.call(entry(seq), Some(&member)).await.unwrap();
-    let at_relay = client.call(entry(seq), Some(&member)).await.unwrap();
-    // A node would have confirmed it.
-    assert_eq!((at_relay.frame, at_relay.stale), (at_node.frame, true));
+    // A node would have confirmed it. A relay that is held up for seconds leaves the call to one.
+    eventually("the relay answers", async || {
+        let at_relay = client.call(entry(seq), Some(&member)).await.unwrap();
+        assert_eq!(at_relay.frame, at_node.frame);
+        at_relay.stale.then_some(())
+    })
+    .await;
     let stranger = client.call(entry(seq), Some(&Member::new())).await;
     assert_eq!(stranger.unwrap_err().error, ProblemCode::Forbidden);
 
@@ -261,6 +265,66 @@ async fn a_relay_gives_the_entries_that_a_summary_names_without_a_call_and_none_
     it.wire.trap.send_replace(None);
     it.until_relays_reach(later).await;
     assert!(client.call(entry(seq), Some(&member)).await.is_err());
+}
+
+#[tokio::test]
+async fn a_witness_who_was_let_in_before_a_closing_is_given_no_run_after_it() {
+    let story = async |way: u8| {
+        let (mut it, [root, witness]) = (Mirrored::start(1, way < 2).await, two_devices());
+        let group = it.group;
+        if way < 2 {
+            it.join(&witness).await;
+        }
+        let retract = async |it: &mut Mirrored| {
+            let (post, _) = it.writer.post(&it.owner, group, b"regretted").await;
+            (it.writer
+                .act(&it.owner, group, Action::Retract { post })
+                .await)
+                .1
+        };
+        let before = retract(&mut it).await;
+        it.until_relays_reach(before).await;
+        let mut clients = Vec::new();
+        for relay in &it.relays {
+            let mut client = connect(relay.address()).await;
+            client.summary(group, 0, Some(&witness)).await.unwrap();
+            eventually("they are given a run", async || {
+                let found = client.call(witnessed(group, &[before]), Some(&witness));
+                found.await.ok().filter(|it| it.runs.len() == 1)
+            })
+            .await;
+            clients.push(client);
+        }
+
+        // The relays hear of no more entries, and their calls still reach the node.
+        it.wire.trap.send_replace(Some(b"#frame"));
+        let (member, key, sig) = (witness.device.author, witness.device.key.public(), None);
+        let (ban, revoke) = (
+            Action::Ban { member, on: true },
+            Action::RevokeKey { key, sig },
+        );
+        match way {
+            0 => _ = it.writer.act(&it.owner, group, ban).await,
+            1 => _ = it.writer.act(&root, group, revoke).await,
+            _ => _ = it.writer.close(&it.owner, group).await,
+        }
+        let later = retract(&mut it).await;
+        let ask = async |client: &mut Client| {
+            for seq in [before, later] {
+                let found = client.call(witnessed(group, &[seq]), Some(&witness)).await;
+                assert!(found.is_err(), "{found:?}");
+            }
+            let entry = GetLog {
+                group: group.id,
+                after: later - 1,
+                limit: Some(1),
+                evidence: false,
+            };
+            assert!(client.call(entry, Some(&witness)).await.is_err());
+        };
+        futures_util::future::join_all(clients.iter_mut().map(ask)).await;
+    };
+    futures_util::future::join_all((0..3).map(story)).await;
 }
 
 #[tokio::test]

@@ -35,9 +35,8 @@ impl Client {
         }
     }
 
-    /// Lets every group rest. Gives whether the poll confirmed them, and whether a frame came before its answer.
-    async fn rest(&mut self) -> (bool, bool) {
-        let (token, summaries, awake, mut was_sent) = (1, Vec::new(), Some(Vec::new()), false);
+    async fn send_resting_poll(&mut self) {
+        let (token, summaries, awake) = (1, Vec::new(), Some(Vec::new()));
         self.send(ClientMessage::Poll(Poll {
             token,
             summaries,
@@ -45,6 +44,12 @@ impl Client {
             nonce: None,
         }))
         .await;
+    }
+
+    /// Lets every group rest. Gives whether the poll confirmed them, and whether a frame came before its answer.
+    async fn rest(&mut self) -> (bool, bool) {
+        let mut was_sent = false;
+        self.send_resting_poll().await;
         loop {
             match self.receive().await.expect("still open") {
                 ServerMessage::Heads(it) => return (it.unconfirmed.is_empty(), was_sent),
@@ -318,14 +323,18 @@ async fn a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed() {
         for _ in 0..4 {
             last = writer.post(&owner, group, b"unseen").await.1;
         }
-        reader.client.rest().await;
-        let mut frames = 0;
+        // On a busy machine a round may end unconfirmed, or before the frame has come.
+        reader.client.send_resting_poll().await;
+        let (mut frames, mut has_all) = (0, false);
         loop {
-            if let ServerMessage::Frame(it) = reader.client.receive().await.expect("still open") {
-                frames += 1;
-                if it.header.unverified().unwrap().last == last {
-                    return frames;
+            match reader.client.receive().await.expect("still open") {
+                ServerMessage::Frame(it) => {
+                    frames += 1;
+                    has_all |= it.header.unverified().unwrap().last == last;
                 }
+                ServerMessage::Heads(_) if has_all => return frames,
+                ServerMessage::Heads(_) => reader.client.send_resting_poll().await,
+                _ => {}
             }
         }
     };

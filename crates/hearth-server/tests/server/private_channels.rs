@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hearth_core::wire::call::{
-    BodyRef, FindPosts, GetBodies, GetGroup, GetLog, GetMembers, GetSummary,
+    BodyRef, FindPosts, GetBodies, GetGroup, GetLog, GetMembers, GetSummary, GetWitnessed,
 };
 use hearth_core::wire::{Awaits, Outcome, ProblemCode};
 use hearth_core::{
@@ -11,6 +11,7 @@ use hearth_core::{
 };
 use hearth_server::relay::Relay;
 
+use crate::access::two_devices;
 use crate::feeds::founded;
 use crate::loss::{end_seal, lose_entries};
 use crate::reader::{Reader, after, connect};
@@ -116,6 +117,8 @@ impl Scene {
         assert!(client.call(log, by).await.is_err());
         assert!(client.call(members, by).await.is_err());
         assert!(client.call(summary, by).await.is_err());
+        let seqs = vec![1];
+        assert!(client.call(GetWitnessed { group, seqs }, by).await.is_err());
         assert!(
             client
                 .call(
@@ -175,6 +178,31 @@ async fn whoever_loses_access_is_given_nothing_that_is_posted_later_and_can_stil
         (it.writer
             .act(&holder, it.channel, Action::Retract { post: own }))
         .await;
+    }
+}
+
+#[tokio::test]
+async fn a_device_that_is_revoked_in_its_group_is_given_nothing_that_is_posted_later() {
+    let (mut it, [root, lost]) = (Scene::start().await, two_devices());
+    let relay = it.cluster.relay(&[it.cluster.address(1)]);
+    let (join, giving) = (Action::Join { invitation: None }, it.assign(&lost, true));
+    it.writer.act(&lost, it.group, join).await;
+    it.writer.act(&it.owner, it.group, giving).await;
+    let (_, seq) = it.writer.post(&lost, it.channel, b"mine").await;
+    let mut readers = Vec::new();
+    for address in it.addresses(&relay) {
+        readers.push(it.reader(address, &lost, seq).await);
+    }
+    let _keeps_it_at_the_relay = it.reader(relay.address(), &it.owner, seq).await;
+    let (key, sig) = (lost.device.key.public(), None);
+    (it.writer
+        .act(&root, it.group, Action::RevokeKey { key, sig }))
+    .await;
+    let (post, later) = it.writer.post(&it.owner, it.channel, b"secret").await;
+    for (mut reader, address) in readers.into_iter().zip(it.addresses(&relay)).rev() {
+        it.assert_outside(address, Some(&lost), post).await;
+        reader.end().await;
+        assert!(reader.cursor < later);
     }
 }
 

@@ -1,5 +1,7 @@
 //! A relay shows the host little of what its clients have seen, and never so little that a loss goes unnoticed.
 
+use std::net::SocketAddr;
+
 use hearth_core::proof::ViewHeader;
 use hearth_core::wire::call::GetView;
 use hearth_core::wire::{Beat, ClientMessage, Hold, ServerMessage};
@@ -34,6 +36,15 @@ async fn forked() -> (Cluster, Member, Group, Signed<ViewHeader>) {
     (cluster, owner, group, lost)
 }
 
+async fn show_and_leave(address: SocketAddr, headers: [Signed<ViewHeader>; 2]) {
+    let mut client = connect(address).await;
+    for header in headers {
+        client.send(ClientMessage::Seen(header.into())).await;
+    }
+    client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+    while !matches!(client.receive_any().await.unwrap(), ServerMessage::Pong(_)) {}
+}
+
 #[tokio::test]
 async fn a_forged_view_does_not_stand_in_for_the_genuine_proof_of_its_claim() {
     let (cluster, _, group, lost) = forked().await;
@@ -52,16 +63,16 @@ async fn a_forged_view_does_not_stand_in_for_the_genuine_proof_of_its_claim() {
 async fn a_cold_relay_shows_a_proof_that_is_not_the_furthest_though_its_client_leaves_at_once() {
     let (cluster, _, group, lost) = forked().await;
     let relay = cluster.relay(&[cluster.address(1)]);
-    let (further, mut client) = (
-        view_of(&cluster, group).await,
-        connect(relay.address()).await,
-    );
-    for header in [further, lost] {
-        client.send(ClientMessage::Seen(header.into())).await;
-    }
-    client.send(ClientMessage::Ping(Beat { token: 1 })).await;
-    while !matches!(client.receive_any().await.unwrap(), ServerMessage::Pong(_)) {}
-    drop(client);
+    show_and_leave(relay.address(), [view_of(&cluster, group).await, lost]).await;
+    until_halted(&cluster, 1, &[group]).await;
+}
+
+#[tokio::test]
+async fn so_do_two_cold_relays_in_a_row() {
+    let (cluster, _, group, lost) = forked().await;
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    show_and_leave(far.address(), [view_of(&cluster, group).await, lost]).await;
     until_halted(&cluster, 1, &[group]).await;
 }
 
