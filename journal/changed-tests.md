@@ -226,3 +226,44 @@ Three tests of `admission/window.rs` changed with [that trial](late-host-backlog
 ## Limited tokens and the schema
 
 No check was changed. One test of `bots.rs` gives `CreateToken` its new fields' defaults, and one of `catalog/tests/moves.rs` names the type of a sum.
+
+## A review of all changes from 9cbe2a2e to 69c60be4
+
+A reviewer who had written none of them read every changed line of an existing test, and of the two checkers. No story or workload was changed or deleted, and no seed, limit or wait of a fault test.
+
+### The outside checker allows a guarded copy
+
+It used to hold that the host never adds another device's failed closing to the guards of a copy. It now excuses `dependency_rejected` for a copy whose first sending was rejected for some other reason, as version 7 of the rules demands. This was not listed.
+**It is looser than before, and a little looser than the rules.** They reject only the first such copy of a text, and only one that is dated before its author knew. The checker would excuse every copy that is dated after the failure, once any edit of that device was stopped.
+So it would miss a host that rejects such copies for ever. It can excuse no saved edit, and the failure must still be one that lets a reader in. `so_is_the_first_copy_of_each_text_on_a_device_that_only_a_rejection_has_told` demands that the second copy is saved, so we left it.
+
+### Others that check less, or something else
+
+| Test | Listed before | Finding |
+|---|---|---|
+| The test of pairs | Yes | Its checks are the same, and it gained one. But it still draws 30 events, now from 34 lots and over three groups, so each older kind is about 12% rarer. A seed no longer tells the story that it did. |
+| `reporting.test.js` | Yes | It follows the new design. It no longer looks at a node's disk or the group's number, which a report now does change. The refusal of a member's `close-report` is kept. |
+| `the_worst_audience_counts_until_it_is_no_longer_reported` | Yes | Its two successors are as strict for the new rule. Neither shows that the end of a follow takes the report away, since they call `forget` themselves. |
+| `relays_that_are_as_busy_as_each_other_...` | Yes | Stricter: fewer are told, and still none moves. The other tests of that model keep their limits. |
+| `false_alarms_earn_no_patience_for_an_upstream_that_is_silent_on_every_link` | No | It came and went within this range, with its rule. Its successor demands a quick move only if the machine is gone. So a frozen node whose kernel accepts may again be borne for 2.4 s, as at 9cbe2a2e. |
+
+### As strict
+
+| Change | Listed before |
+|---|---|
+| `textless` as a list in `keeping.rs`, `mending.rs` and `sifting.rs`; two tests of feeds with a `Reporter`; `overdue_backlog_still_fills_its_shard`; the load tool's unit tests; `bots.rs`; `moves.rs`; the sieve; the helper that starts a relay | Yes |
+| `mirror.rs` demands that `getWitnessed` is refused too, which is stricter. | Yes |
+| Probes in five test files, the vectors and the fuzzer's seeds say `routine: false`, which is not encoded. The vectors' bytes are the same. | No |
+| The client's mock world answers a knock unless the server is dead, and does not count it in `dials`. No older test's limit moved. | No |
+| The random test of order makes texts follow texts only from a new range of seeds. | No |
+| The load tool's model, and one test of the personal server, give new fields as absent. Three helpers became visible to other tests. `.ci/layers.toml` places the new `steering` beside `session`. | No |
+
+### New tests that could fail by chance
+
+Fifty new tests with real nodes ran three to six times each, with nine to sixteen at once on four cores of a crowded machine. None failed. These races were found by reading.
+
+| Test | The race | Now |
+|---|---|---|
+| `a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed` | Ten posts had to fit between two ticks. And it polled once, so a round that was unconfirmed or ahead of its frame left it waiting for good. | Its author cut the posts to four. It polls until the frames have come, and counts those before an answer too. It fails if nothing is put off. |
+| `a_relay_gives_the_entries_that_a_summary_names_...` | A relay that stalls for seconds leaves the call to a node, whose reply is not marked stale. | It asks until the relay answers, and checks the frame each time. |
+| `the_readers_of_two_groups_part_into_pools_...` | A slow first dial could lose to one outside the pool. | Its author has it check the first dial, and not where the reader ends up. |

@@ -7,7 +7,7 @@ The trials used the server's own tests, with one node and one or two relays. Not
 
 | Attempt | How it was checked | Result |
 |---|---|---|
-| A witness is let in at two chained relays, and is then banned, or revoked, or the group becomes private. The relays get no more frames, but their calls pass. The witness asks for an old run, a new one, and a new entry. | A new test | All are refused. A round ends only once the feed has reached the node's head, and the asker is judged again then. |
+| A witness is let in at two chained relays, and is then banned, or revoked, or the group becomes private. The relays get no more frames, but their calls pass. The witness asks for an old run, a new one, and a new entry. | A new test, which fails if the round does not wait | All are refused. A round ends only once the feed has reached the node's head, and the asker is judged again then. |
 | A device is revoked in a group, and asks a relay for that group's private channel, whose log has no word of it. | A new test | Its feed ends before the next post, and every call is refused. |
 | Someone outside a private channel calls `getWitnessed`. | Added to the channel's tests | Refused. |
 | A short `getLog` reaches past the entry as of which its asker was let in. | Read, and the tests above | It goes to a node. The frame is checked again when it comes, and has no bodies. |

@@ -144,3 +144,11 @@ No workload's load or limit changed, and no check was dropped. These are all the
 | `orders.late_by_*` counts live orders that reached a worker after their time. | New. It tells the planner's lag from a worker's. |
 
 We left the planner's 25 ms lead alone. A longer one would hide slow links to workers, but every reaction and retraction would then aim at an older post, which is a change of load.
+
+### A second reading
+
+A reviewer who wrote none of it compared the tool at 9cbe2a2e and 69c60be4, mainly its checks, its judging and its lanes, and ran only the new tests of `fleet`. No existing workload changed, and no check or limit on a figure was dropped. The table holds. Three things deserve more weight than it gives them.
+
+- **The lane for idle servers can improve `notice_ms` and `erase_ms` with no change to Hearth.** Those figures cannot be compared across that change where workers were full.
+- **A run can pass with a third of its workers missing.** The load is the same, so that favours no server. But `gather` then ignores whatever an absent machine reports.
+- **Clients now knock on a silent server, and `dials_per_s` does not count that.** A knock is a TCP connection with no handshake. The report counts them apart, as `knocks`, and no check limits them.
