@@ -80,6 +80,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [late-host](late-host.md): Staying put while the whole host is late
 - [dialling](dialling.md): One way to dial
 - [silent-machines](silent-machines.md): Leaving a silent machine sooner
+- [lost-zone](lost-zone.md): Leaving a lost zone
 - [silence](silence.md): Only silence ends a transfer
 - [thin-uplinks](thin-uplinks.md): Sending a backlog without delaying a retraction
 - [early-greeting](early-greeting.md): A greeting inside the TLS handshake
@@ -88,6 +89,9 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [growth](growth.md): From three nodes to thirty
 - [neighbours](neighbours.md): A node's neighbours do not grow with the cluster
+- [costs-of-growth](costs-of-growth.md): What a node pays for the size of its cluster
+- [whereabouts](whereabouts.md): Finding a body's holders in a large cluster
+- [slow-nodes](slow-nodes.md): Fewer leads for a slow node
 - [one-peers-trouble](one-peers-trouble.md): One peer's trouble stays with that peer
 - [more-machines](more-machines.md): Does throughput grow with machines?
 - [real-packets](real-packets.md): The worst day where packets are real

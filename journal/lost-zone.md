@@ -40,11 +40,14 @@ Each row is one run. The knock and the sweep were not timed apart. In the unit t
 | The same, before, with the storm over by then | 4 | 4.0 and 10.1 |
 | The same with 2.5 times that storm, after | 4, overloaded: edits took 3.4 s before the fault | 7.8 and 5.5 |
 | **All of `lost-zone`, after** | 32, with one for each node | **0.81 and 0.81** |
-ROWS
+| A tenth of it with the zone killed, after | 4, crowded | 1.7 and 1.7 |
+| A small one on nine nodes behind two relays, after | 4, crowded | 1.7 and 0.9 |
+| The same with the zone killed | 4, crowded | 2.7 and 1.6 |
+| **`lost-zones`: half of the network on nine nodes behind relays,** with only the clients' changes | 32, with one for each node | **82 and 78** |
 
-The two figures are for the hot group and the others. The full size was not run again without the change. In that run one everyday post took 2.6 s to be seen, and two of twenty newcomers got no view in their 5 s, one of them before the fault.
+The two figures are for the hot group and the others. `lost-zones` [collapsed for other reasons](bugs/live-edits-leave-their-replicas.md), and has not been run since those were mended. `lost-zone` was not run again at full size without the change. With it, one everyday post took 2.6 s to be seen, and two of twenty newcomers got no view in their 5 s, one of them before the fault.
 
-The slowest edit came after the zone had returned. Its nodes caught up on a million texts in the storm, and the hot group's p99 rose from 140 ms to between 190 and 390. It reached 570 in seconds in which the machine's host took a third of the time.
+There the slowest edit came after the zone had returned. Its nodes caught up on a million texts in the storm, and the hot group's p99 rose from 140 ms to between 190 and 390. It reached 570 in seconds in which the machine's host took a third of the time.
 Meanwhile the other nodes told 90 clients a second to move to those nodes, for having no crowd. A node that lags now invites none.
 
 ## What is left

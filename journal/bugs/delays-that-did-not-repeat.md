@@ -14,7 +14,7 @@ Models testing the nodes saw each of these once or twice. They were tried again 
 
 An edit that took 29 s after a zone was lost did repeat. `overload/lost-zone` ran once with a tenth of its population, an eighth of its storm and a fifth of its live edits, as a release build on two shared cores.
 Every promise held, but the slowest live edit took 26.8 s (p99 2.8 s), 20 texts came late, and the tool lagged. No run without the fault was made. We guessed that a client which has been told `busy` waits 8 s
-for each dead node that it dials. That was not borne out: in 2,000 simulated tries such a client dialled a living node within 15 s. The cause is still unknown.
+for each dead node that it dials. That was not borne out: in 2,000 simulated tries such a client dialled a living node within 15 s. The cause was [found later](../lost-zone.md), and that guess was half of it.
 
 Two thin lines were tried with a release build and the kernel's shaping.
 
