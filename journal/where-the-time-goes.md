@@ -92,3 +92,4 @@ Later loans of the same machine asked these, each written before its run.
 10. When a zone vanishes in the full storm, is the slowest live edit now under 2 s?
 11. What do real-time live threads gain on the worst day, and does anything starve?
 12. Does doubling the connected servers add under 10% to the nodes' CPU? Behind relays, is the slowest live edit under 2 s when a zone is killed or cut off? Is `one-core-day` outlasted with backlog's least window? What are the unit costs for sizing a host?
+13. Do nine nodes behind relays still collapse when a killed zone returns?
