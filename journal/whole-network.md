@@ -115,3 +115,54 @@ Relays now keep most of a crowd's routine calls from the nodes, and backlog keep
 3. With that run's loops removed, does every edit get its verdict? This time we start eight spare machines, and leave out those that lose most to their hosts.
 4. That run did not collapse, but Hearth got only about two of each node's four cores, and the storm did not drain. Is the limit the cores, or the design? The same run with nodes of eight cores tells.
 5. With those nodes the relays were full instead, and the nodes half idle. Do 16 relays and those nodes carry the network? The programs are the same.
+
+### Four runs, and none carried it
+
+Each column is one run on a new set of machines, in a build with frame pointers. **The machines and the code both differ, so no column shows what one change gained.** In the second we swapped one node and one relay for quieter spares.
+The last two have a larger host than the workload allows. The four runs cost about 110 core-hours.
+
+| | The limit | `419670cc` | `677864d1` | `4acf4cfd` | `4acf4cfd` |
+|---|---|---|---|---|---|
+| Seed | | 783101 | 783102 | 783103 | 783104 |
+| Cores of a node; relays of four cores | 4; 8 | 4; 8 | 4; 8 | 8; 8 | 8; 16 |
+| Stolen from the three nodes, % | | 6 to 29 | 4 to 30 | 7 to 29 | 12 to 34 |
+| Stolen from the worst relay, % | | 60 | 11 | 31 | 33 |
+| **Edits with no verdict 160 s after the storm began** | 0 | 675,576 | 135,011 | 219,548 | 96 |
+| *Half; 90%; the last of 8,000 returning servers* | | | | | |
+| Had their first views, s | | Never | 7.5; 12; 36 | 47; 78; 114 | 12; 19; 34 |
+| Had every verdict, s | 74 for the last | Never | 143; never | 141; never | 107; 146; never |
+| *The typical; the slowest 1% of the hot group's live edits* | | | | | |
+| Saved, ms | 42 | 45,744; never | 223; 1,730 | 1,309; 46,858 | 172; 1,904 |
+| Visible, ms | About 55 at p99 | Never | 280; 2,466 | 626; 41,353 | 254; 2,931 |
+| The slowest retraction of the hot group hidden from a reader, s | | **Never** | 8 | 16 | 9 |
+| The slowest of its texts erased from an unwatched server, s | | Never | 34 | 105 | 30 |
+| *Cores computing; sending, with the tunnels; on disk; waking threads or elsewhere in the kernel; the rest. Seconds 20 to 40.* | | | | | |
+| A node | | 1.7; 0.5; 0.2; 0.7; 1.0 | 1.8; 0.5; 0.2; 0.6; 0.9 | 3.0; 0.7; 0.4; 0.7; 3.2 | 3.4; 0.9; 0.4; 0.8; 2.5 |
+| A relay | | 1.6; 1.1; 0; 0.4; 1.0 | 1.2; 1.1; 0; 0.4; 1.4 | 1.5; 1.3; 0; 0.5; 0.7 | 1.1; 0.9; 0; 0.4; 1.7 |
+| Checks met, of 18 | | 1 | 3 | 1 | 2 |
+
+The node is the one that lost least to its host, and "the rest" is idle or stolen. The limit of the drain is the hot group's 259,000 queued entries at [the pace for phones](late-host-backlog.md); the cores alone would allow about 6 s.
+The checker found no lost or renumbered edit. It did not check texts on disks, since no run settled. In the first run 63 retractions were not hidden within 30 s, and every run left edits without a verdict.
+
+**The first run collapsed, and two of our own new changes were among the suspects.** Relays dropped late polls and moved their feeds, gates sent 15 million batches out of turn, and a least window let backlog flow while the hot group's live edits starved.
+[Feeds](feeding-relays.md), [what reaches a node](what-reaches-a-node.md) and [backlog on a late host](late-host-backlog.md) have each cause. Those loops did not show in the other three runs.
+
+**Why the last were last.**
+
+- With nodes of four cores, Hearth got about two. The tunnels, the kernel and the machine's host took much of the rest. Live edits were therefore always late, so backlog got 2,000 to 20,000 verdicts a second, and 30,000 at most once they had ended.
+- With nodes of eight, backlog ran at 38,000 a second, and the relays were full: their threads waited three times as long as they ran. Clients then made 355,000 dials beside slow ones, and live edits waited tens of seconds. **So a full relay still makes more work, and does not slow the backlog of other groups.**
+- With 16 relays too, the last 294,000 edits took 50 s, at about 5,500 a second, on servers that were half idle. That looks like the hot group's pace. If that group had been given its whole pace from the storm's start, it would have ended first. We did not count why it was not.
+
+**We therefore did not try three networks, or 1,000 machines.** Their plans are in `workloads/`, and have been rehearsed only at a small fraction of their load.
+
+### Waking a core is slow on a busy host
+
+Twelve threads passed work to each other through pipes, and ran for 11 s in all on four cores. On two of three machines they waited 0.4 to 0.9 s for a core. On the third they waited 10 to 12 s, and a quarter of its time was counted as stolen.
+With a busy loop of the lowest priority on each core, they waited 4 to 5 s on all three, and next to nothing was stolen. So much of what is "stolen" here is the time to wake a core that has gone idle.
+These kernels are also started with options that, by their names, pack threads on few cores and turn off polling before a core halts. That is their owner's choice, and no run of Hearth used such loops or changed them.
+It suggests that fewer hand-offs between threads would gain more on these machines than the profile shows. It does not explain all: Hearth's threads waited as long on a node that lost only 9%.
+
+### Wrong guesses
+
+- We expected that removing most of the audience reports, proofs and log reads would free the nodes. Those calls fell, and a node's client threads still took 0.8 of a core.
+- We expected larger nodes to help every figure. The queue moved to the relays, and the slowest live edits took over twenty times as long. That run also had slower processors, and was the first with a live window that can grow.
