@@ -168,6 +168,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-rules-7](checking-rules-7.md): Checking version 7 of the rules from outside
 - [checking-the-beat](checking-the-beat.md): Checking early decisions and the rewind from outside
 - [checking-sends-and-texts](checking-sends-and-texts.md): Checking the shortcut for sends, and the syncs of texts
+- [checking-after-tickets](checking-after-tickets.md): Checking the promises after tickets and the upgrade command
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [checking-tickets-upgrade-and-tokens](checking-tickets-upgrade-and-tokens.md): Checking those, and the operators' pages, from outside
 - [checking-what-reaches-a-node](checking-what-reaches-a-node.md): Checking witnesses, shared rounds and fewer proofs from outside

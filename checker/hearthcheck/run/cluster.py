@@ -13,6 +13,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from itertools import count, cycle, product
 from pathlib import Path
+from time import monotonic
 
 from nacl.signing import SigningKey
 
@@ -64,6 +65,8 @@ class Process:
     command: list[str]
     log_file: Path
     running: subprocess.Popen[bytes] | None = None
+    terminated_at: float = 0
+    """When it last stopped cleanly."""
 
     def start(self) -> None:
         log.info("  start %s", self.name)
@@ -82,6 +85,8 @@ class Process:
             running.send_signal(how)
             await asyncio.to_thread(running.wait)
             self.running = None
+            if how == signal.SIGTERM:
+                self.terminated_at = monotonic()
 
     def close(self) -> None:
         if self.running:

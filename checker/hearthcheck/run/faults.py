@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import shutil
 import signal
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -22,6 +23,13 @@ from .connection import LOST
 log = logging.getLogger(__name__)
 
 Harm = Callable[[Node], None]
+
+CLEAN_STOPS_S = 31.0
+"""A node leaves no ticket this soon after another has stopped cleanly."""
+SILENCE_S = 5.0
+"""By then a node takes a silent one for absent."""
+RESUMING_S = 8.0
+"""By then nodes that have just started would be saving edits, if they were a majority."""
 
 
 def image(node: Node) -> Path:
@@ -50,6 +58,17 @@ def roll_back_unseen(node: Node) -> None:
     """The same, where the credentials went back too, so that the node cannot tell by itself."""
     roll_back(node)
     (node.folder / "credentials" / "last-run").unlink()
+
+
+def reboot(node: Node) -> None:
+    """Takes away a stopped node's note in memory, as a reboot of its machine would."""
+    for link in Path(f"/dev/shm/hearth-{os.geteuid()}").glob("*.of"):
+        with suppress(FileNotFoundError):
+            if link.readlink() == (node.folder / "credentials").resolve():
+                link.with_suffix("").unlink()
+                link.unlink()
+                return
+    raise Stuck(f"{node.name} has no note in memory, so this run shows nothing of reboots")
 
 
 class Faults:
@@ -84,6 +103,9 @@ class Faults:
             "crawl": self.crawl,
             "kill-zone": partial(self.lose_zone, self.down),
             "pause-zone": partial(self.lose_zone, self.paused),
+            "upgrade": self.upgrade,
+            "reboot-beside-dead": self.reboot_beside_dead,
+            "spent-ticket": self.show_spent_ticket,
         }
 
     async def strike(self, name: str) -> None:
@@ -105,11 +127,13 @@ class Faults:
         pairs = permutations(self.cluster.nodes, 2)
         self.cluster.links.cut((a.ip, b.ip) for a, b in pairs if (a in nodes) != (b in nodes))
 
-    async def outage(self, nodes: Sequence[Node] | None = None, restarted: bool = False) -> None:
+    async def outage(
+        self, nodes: Sequence[Node] | None = None, restarted: bool = False, at_least_s: float = 1.5
+    ) -> None:
         """Holds, and records that these nodes, or else all servers, had no majority."""
         names = [node.name for node in nodes] if nodes else list(self.cluster.world.urls)
         start = monotonic()
-        await asyncio.sleep(1.5)
+        await asyncio.sleep(at_least_s)
         await self.hold()
         self.cluster.world.history.outages.append(Outage(names, start, monotonic(), restarted))
 
@@ -162,21 +186,68 @@ class Faults:
         self, how: Callable[[Sequence[Node]], AbstractAsyncContextManager[None]]
     ) -> None:
         """A zone, or with none a node, is away until each group has saved a new edit."""
-        one, history = self.random.choice(self.cluster.nodes), self.cluster.world.history
+        one = self.random.choice(self.cluster.nodes)
         zone = [node for node in self.cluster.nodes if node.zone == one.zone]
         async with how(zone if one.zone else [one]):
-            written, answered = len(history.edits), len(history.answers)
-            groups, began = set(history.groups()), monotonic()
-
-            async def all_write() -> bool:
-                saved = {
-                    it.edit for it in history.answers[answered:] if "saved" in (it.answer or {})
-                }
-                return {it.group for it in history.edits[written:] if it.id in saved} == groups
-
-            await until(all_write, "every group to save an edit without one zone")
-            log.info("  every group wrote after %.1f s", monotonic() - began)
+            await self.until_all_write("without one zone")
             await self.hold()
+
+    async def until_all_write(self, when: str) -> None:
+        history = self.cluster.world.history
+        written, answered = len(history.edits), len(history.answers)
+        groups, began = set(history.groups()), monotonic()
+
+        async def all_write() -> bool:
+            saved = {it.edit for it in history.answers[answered:] if "saved" in (it.answer or {})}
+            return {it.group for it in history.edits[written:] if it.id in saved} == groups
+
+        await until(all_write, f"every group to save an edit {when}")
+        log.info("  every group wrote after %.1f s", monotonic() - began)
+
+    async def upgrade(self) -> None:
+        """All nodes restart in their own processes. The installed program is the same one."""
+        await self.cluster.operate("upgrade")
+        await self.until_all_write("after an upgrade")
+
+    @asynccontextmanager
+    async def ready_for_ticket(self, dead: Sequence[Node]) -> AsyncIterator[None]:
+        """These are dead, and any other node that stops cleanly should leave a ticket."""
+        stopped = max(node.process.terminated_at for node in self.cluster.nodes)
+        await asyncio.sleep(stopped + CLEAN_STOPS_S - SILENCE_S - monotonic())
+        async with self.down(dead):
+            await asyncio.sleep(SILENCE_S)
+            await self.until_all_write("without a minority")
+            yield
+
+    async def reboot_beside_dead(self) -> None:
+        dead = self.minority()
+        node = self.random.choice(self.others(dead))
+        async with self.ready_for_ticket(dead):
+            async with self.down([node], signal.SIGTERM):
+                reboot(node)
+                await self.hold()
+            await self.until_all_write("after a clean reboot beside a dead node")
+
+    async def show_spent_ticket(self) -> None:
+        """A machine's image has a ticket, which a start has used. It meets those who never knew."""
+        dead = self.minority()
+        node, *holders = self.others(dead)
+        async with AsyncExitStack() as holders_away:
+            async with self.ready_for_ticket(dead):
+                async with self.down([node], signal.SIGTERM):
+                    reboot(node)
+                    shutil.rmtree(image(node), ignore_errors=True)
+                    await asyncio.to_thread(shutil.copytree, node.data, image(node))
+                    last_run = (node.folder / "credentials/last-run").read_bytes()
+                await self.until_all_write("after a clean reboot beside a dead node")
+                await node.process.stop()
+                reboot(node)
+                roll_back(node)
+                (node.folder / "credentials/last-run").write_bytes(last_run)
+                away = self.random.choice([self.down, self.paused])
+                await holders_away.enter_async_context(away(holders))
+                node.process.start()
+            await self.outage(at_least_s=RESUMING_S)
 
     async def pause(self) -> None:
         async with self.paused(self.minority()):
