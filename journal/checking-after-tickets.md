@@ -50,6 +50,7 @@ Unless a row says otherwise, it is the outside checker with three nodes, two rel
 | 4282d9ed | 850608 | Five replicas: tickets, an upgrade, a storm, flapping, and then a restore from a backup that followed | 12,629, and 13,250 in the new epoch's log | Held |
 | 4282d9ed | 850809 | Hung texts beside a dead node, and power cuts just after upgrades and hangs | 7,263 | The feed above. All else held. |
 | 4282d9ed | 850912 | `spent-ticket` in its final form | 5,692 | Held |
+| 7ab4f361 | 851013 | An upgrade, a clean reboot beside a dead node, a wiped witness, a killed relay, and then a restore | 1,985 before the restore | Held |
 
 Seeds 850202 and 850809 record no outage, so they do not check the fifth promise. The two equal counts are as the checker printed them.
 After a clean reboot beside a dead node, every group saved an edit within 3.8 s of the start. After an upgrade it took at most 0.5 s from the command's end.
@@ -62,12 +63,18 @@ After a clean reboot beside a dead node, every group saved an edit within 3.8 s 
 
 `upgrade`, `reboot-beside-dead` and `spent-ticket` are now among the faults of a long run, so a seed's order of faults has changed. The short run is as it was.
 
-The first form of `spent-ticket` let the image meet a holder first. It passed with a holder that grants every claim, probably because that holder also remembers the node's later run. All runs above but 850912 used that form.
+The first form of `spent-ticket` let the image meet a holder first. It passed with a holder that grants every claim, probably because that holder also remembers the node's later run. Seeds 850101, 850507 and 850608 used that form.
 The image now meets only the node that was dead. With a server that takes its ticket as granted without asking, that run fails: edits are lost, and the host halts.
+
+## A test of the checker that failed by chance
+
+`test_posts_pass_a_seal_that_still_waits` failed in our one run of the checker's tests, at a load average of about 240. The other 170 passed. The true history kept every promise.
+The test bends a seal so that it still waits, and expects a complaint that a body was given. That needs a post between the seal's last report and the operator's `unseal --devices`, and in this history those entries were adjacent in both groups.
+[A replacement](experiments/hung-texts/seal-test.patch) gets that complaint from a seal that misses a closing, and passes on the same history. Its author did not apply it, since someone else must check it first.
 
 ## What was not checked
 
-- Commits after 4282d9ed, release builds, TLS, zones, full-size loads and `aftermath`.
+- Commits after 7ab4f361, which had only one short run. Nor did we try release builds, TLS, zones, full-size loads or `aftermath`.
 - A real reboot, a ticket's expiry, and an upgrade between two different programs.
 - A power cut at a chosen moment of a checkpoint. The cuts came at random, or after ten seconds in which checkpoints could pass retractions that a hung disk had not erased.
 - A power cut at a chosen step of an upgrade. The cuts came 0.2 to 1.5 s after the command began, and it succeeded each time.
