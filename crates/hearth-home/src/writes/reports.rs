@@ -57,9 +57,13 @@ impl Writes {
             )
         };
         if standing != Some(Standing::Active) {
-            return Err(Error::Forbidden(
-                "Only the members of this group can report its posts.".into(),
-            ));
+            let why = match standing {
+                Some(Standing::Banned) => {
+                    "You are banned from this group, and cannot report its posts."
+                }
+                _ => "Only the members of this group can report its posts.",
+            };
+            return Err(Error::Forbidden(why.into()));
         }
         let (within, parent) = (Within::reports(group), None);
         let matter = Matter::new(
