@@ -213,6 +213,12 @@ Two other unit tests of feeds report through a `Reporter`, with the same asserti
 Two stories in `reporting.test.js` held the old design: that a report leaves no entry and no text on the host, and that none is taken without a moderator on the same server. The first now checks that the group's log has no word of the reason,
 and that another member can neither list nor close the report. The second now checks that such a report arrives.
 
+A review found **the first story weaker than before**. It looked for the reason in an export, which holds no post's text, so that check could not fail. It had also dropped the checks that the group's log does not grow and that the dialog says who will read the report.
+It now demands that the report is in another log, that the group's log gains exactly one entry (the host's note of the first report), and that the dialog names the readers. That the host holds no text of a report is no longer true, by design; `reports.rs` checks that it is erased on retraction and is not on the author's server.
+The second story is as strict: it ruled out a report that nobody sees by a refusal, and now does so by its arrival.
+
+The same change made a story in `edges.test.js` fail. A banned member's report was still refused, but the message no longer named the ban. The message is restored, and the story is unchanged.
+
 ## Lag that has stood
 
 A relay now [tells fewer readers in vain](feeding-relays.md#dials). `relays_that_are_as_busy_as_each_other_...` therefore expects 40 to be told, where it expected 240, and still that none moves. Its model states each relay's lag as the real code does.

@@ -1,8 +1,6 @@
 // Blocking people, reporting posts, and finding members.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, readFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { openHouse, signUp } from "./harness/newcomer.js";
 import { dev, signIn, together } from "./harness/scene.js";
@@ -69,17 +67,16 @@ test("a report reaches the moderators' queue, and neither the group's log nor ot
   await troll.run("join", await invite());
   const { uri } = await troll.run("post", group, "general", "cheap watches");
   const { tab: wren } = await signUp(await invite(), "Wren");
+  const { seq } = await home.run("group", "show", group);
   await wren.post("cheap watches").locator(".text").tap();
   await wren.page.getByLabel("More").tap();
   await wren.press("Report it");
+  await wren.sees("only to the group's owner and to those who may hide posts");
   await wren.fill("What is wrong with it?", "<b>an advert</b>");
   await wren.finish("Send the report");
   await wren.sees("Reported");
   await wren.go(`group=${group}&page=reports`);
   await wren.sees("No reports");
-  const exported = join(mkdtempSync(join(dev.dir, "export-")), "log");
-  await troll.run("export", group, exported);
-  assert.equal(readFileSync(exported).includes("an advert"), false);
   await assert.rejects(troll.run("reports", group), /may hide posts/);
 
   const olive = await signIn(home);
@@ -87,6 +84,9 @@ test("a report reaches the moderators' queue, and neither the group's log nor ot
   await olive.sees("<b>an advert</b>");
   const request = await olive.page.getByText("Close the report").getAttribute("data-input");
   const { group: log, change } = JSON.parse(request ?? "");
+  // The group's own log gains only the host's note that it has a log of reports.
+  assert.notEqual(log, group);
+  assert.equal((await home.run("group", "show", group)).seq, seq + 1);
   const closing = await troll.run("hide", change.hide.post, "--group", log).catch(() => null);
   assert.notEqual(closing?.status, "saved");
   const close = { group, post: uri.split("/").pop(), reporter: change.hide.post.split("/")[2] };
