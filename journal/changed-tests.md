@@ -273,3 +273,8 @@ Fifty new tests with real nodes ran three to six times each, with nine to sixtee
 | `a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed` | Ten posts had to fit between two ticks. And it polled once, so a round that was unconfirmed or ahead of its frame left it waiting for good. | Its author cut the posts to four. It polls until the frames have come, and counts those before an answer too. It fails if nothing is put off. |
 | `a_relay_gives_the_entries_that_a_summary_names_...` | A relay that stalls for seconds leaves the call to a node, whose reply is not marked stale. | It asks until the relay answers, and checks the frame each time. |
 | `the_readers_of_two_groups_part_into_pools_...` | A slow first dial could lose to one outside the pool. | Its author has it check the first dial, and not where the reader ends up. |
+
+## A bent seal that raced with the operator
+
+The checker's `test_posts_pass_a_seal_that_still_waits` needed a post between a seal's end and the operator's next step, which nothing ensures. It keeps its check of the rules, and two new tests demand the complaint about bodies: one bends the seal to miss a closing, and the other takes the operator's endings out.
+The reviewer added the second, since the first passes a checker that withholds nothing under a seal that nobody has ended. All pass on the history that failed, and they catch four bugs put into `model/seal.py`.

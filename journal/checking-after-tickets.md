@@ -69,8 +69,8 @@ The image now meets only the node that was dead. With a server that takes its ti
 ## A test of the checker that failed by chance
 
 `test_posts_pass_a_seal_that_still_waits` failed in our one run of the checker's tests, at a load average of about 240. The other 170 passed. The true history kept every promise.
-The test bends a seal so that it still waits, and expects a complaint that a body was given. That needs a post between the seal's last report and the operator's `unseal --devices`, and in this history those entries were adjacent in both groups.
-[A replacement](experiments/hung-texts/seal-test.patch) gets that complaint from a seal that misses a closing, and passes on the same history. Its author did not apply it, since someone else must check it first.
+The test bends a seal so that it still waits, and expects a complaint that a body was given. That needs a post between the seal's last report and the operator's `unseal --devices`, and in this history those entries were adjacent in all three groups.
+Its replacement gets that complaint from a seal that misses a closing, and passes on the same history. A reviewer [strengthened and applied it](changed-tests.md#a-bent-seal-that-raced-with-the-operator).
 
 ## What was not checked
 

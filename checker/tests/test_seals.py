@@ -5,7 +5,8 @@ from hearthcheck.check.facts import Facts
 from hearthcheck.check.report import Report
 from hearthcheck.check.seals import is_operators
 from hearthcheck.history import History
-from hearthcheck.model.formats import encode
+from hearthcheck.model.formats import decode, encode
+from hearthcheck.model.seal import step_of
 
 
 def first_group(history: History) -> Facts:
@@ -15,7 +16,7 @@ def first_group(history: History) -> Facts:
 def rewrite(history: History, old: bytes, new: bytes) -> None:
     for call in history.calls:
         for section in (call.output or {}).get("frame", {}).get("sections", []):
-            section["entries"] = section["entries"].replace(old, new)
+            section["entries"] = encode([it.replace(old, new) for it in decode(section["entries"])])
 
 
 def complaints(history: History, promise: Promise) -> str:
@@ -44,9 +45,28 @@ def test_a_seal_does_not_wait_for_one_who_can_close(new_epoch: History) -> None:
 
 def test_posts_pass_a_seal_that_still_waits(new_epoch: History) -> None:
     rewrite(new_epoch, encode("more") + encode(False), encode("more") + encode(True))
-    broken = check(new_epoch).broken
-    assert any("the rules give {'waiting': True}" in what for what in broken[Promise.RULES])
-    assert any("gave a body" in what for what in broken[Promise.RETRACTION])
+    assert "the rules give {'waiting': True}" in complaints(new_epoch, Promise.RULES)
+
+
+def test_bodies_are_given_while_a_seal_that_nobody_ended_waits_for_more(new_epoch: History) -> None:
+    """The operator's endings become steps that meet all who are awaited, so only `more` is left."""
+    groups = dict.fromkeys(edit.group for edit in new_epoch.edits)
+    for facts in [Facts(new_epoch, group, Report()) for group in groups]:
+        steps = [step for entry in facts.log if (step := step_of(entry.effect))]
+        awaited = [it for step in steps for it in step.get("waits", {}).get("awaited", [])]
+        for entry in facts.log:
+            if is_operators(facts, entry):
+                met = entry.effect["abandon"] | {"seal": {"met": {"devices": awaited}}}
+                bent = entry._replace(effect={"abandon": met})
+                rewrite(new_epoch, encode(list(entry)), encode(list(bent)))
+    rewrite(new_epoch, encode("more") + encode(False), encode("more") + encode(True))
+    assert "gave a body" in complaints(new_epoch, Promise.RETRACTION)
+
+
+def test_bodies_are_given_while_a_seal_misses_a_closing(new_epoch: History) -> None:
+    """Such a seal withholds every new body, however soon the operator ends it."""
+    rewrite(new_epoch, encode("missing") + encode([]), encode("missing") + encode([bytes(28)]))
+    assert "gave a body" in complaints(new_epoch, Promise.RETRACTION)
 
 
 def test_someone_ends_a_seal_whose_key_signs_no_frame(new_epoch: History) -> None:
