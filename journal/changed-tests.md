@@ -278,3 +278,8 @@ Fifty new tests with real nodes ran three to six times each, with nine to sixtee
 
 The checker's `test_posts_pass_a_seal_that_still_waits` needed a post between a seal's end and the operator's next step, which nothing ensures. It keeps its check of the rules, and two new tests demand the complaint about bodies: one bends the seal to miss a closing, and the other takes the operator's endings out.
 The reviewer added the second, since the first passes a checker that withholds nothing under a seal that nobody has ended. All pass on the history that failed, and they catch four bugs put into `model/seal.py`.
+
+## A report after its moderator has moved out
+
+`a_report_is_refused_if_the_only_moderator_here_has_moved_out` dated from when a report stayed on its sender's server. In its place, `a_report_follows_the_only_moderator_here_who_has_moved_out` demands that the report is taken,
+that the moderator's new server lists it and the one from before the move, and that the member who stays is refused the list.

@@ -4,13 +4,13 @@ use serde_json::Value;
 
 use crate::harness::{Cli, Dev, Fields, eventually};
 
-fn reasons(moderator: &Cli, group: &str) -> Vec<Value> {
+pub(crate) fn reasons(moderator: &Cli, group: &str) -> Vec<Value> {
     moderator
         .fresh(&["reports", group])
         .column("reports", "reason")
 }
 
-fn assert_reads_no_report(member: &Cli, group: &str) {
+pub(crate) fn assert_reads_no_report(member: &Cli, group: &str) {
     eventually("they are refused", || {
         let ran = member.run(&["reports", group]);
         ran.code == 1 && ran.err.contains("may hide posts")

@@ -4,6 +4,7 @@ use hearth_home::api::ReportPost;
 
 use crate::harness::{Cli, Crowd, Dev, Fields, eventually};
 use crate::keys::add_device;
+use crate::reports::{assert_reads_no_report, reasons};
 use crate::retracted::until_witnessed;
 
 /// Two residents of one server, in the order of their DIDs.
@@ -53,18 +54,22 @@ fn an_owners_server_witnesses_the_retraction_of_a_resident_who_has_moved_out() {
 }
 
 #[test]
-fn a_report_is_refused_if_the_only_moderator_here_has_moved_out() {
+fn a_report_follows_the_only_moderator_here_who_has_moved_out() {
     let mut dev = Dev::start();
     let [owner, bo] = housemates(&dev.members().0);
     let group = &owner.found_with(&[&bo]);
-    let post = &bo.ok(&["post", group, "general", "rude"]);
-    assert_eq!(report(&bo, group, post), Ok(()));
-    move_out(&mut dev, &owner);
-    assert!(
-        report(&bo, group, post)
-            .unwrap_err()
-            .contains("no moderator")
+    let posts = ["rude", "ruder"].map(|it| bo.ok(&["post", group, "general", it]));
+    assert_eq!(report(&bo, group, &posts[0]), Ok(()));
+    bo.ok(&["flush"]);
+    assert_eq!(reasons(&owner, group), ["rude"]);
+    let own = move_out(&mut dev, &owner);
+    assert_eq!(report(&bo, group, &posts[1]), Ok(()));
+    bo.ok(&["flush"]);
+    assert_eq!(
+        own.fresh(&["reports", group]).column("reports", "post"),
+        [posts[1].text("uri").as_str(), posts[0].text("uri").as_str()]
     );
+    assert_reads_no_report(&bo, group);
 }
 
 #[tokio::test]

@@ -389,9 +389,12 @@ impl Look<'_> {
 
     /// How many reports by others are open in a group. No read mark ever passes one.
     pub(in crate::web) fn open_reports(&self, group: GroupId) -> u32 {
-        self.unread(Within::reports(group).log())
-            .pop()
-            .map_or(0, |it| it.posts)
+        let log = Within::reports(group).log();
+        // Until the first report there is no such log, and a page would wait for it for ever.
+        if self.app.link.lock().view_for(log, &self.me.did).is_none() {
+            return 0;
+        }
+        self.unread(log).pop().map_or(0, |it| it.posts)
     }
 
     /// What is unread in each channel of one log, by number.
