@@ -14,6 +14,7 @@ pub struct Steer {
     /// Its clients, by the anchors that earlier answers gave them. The rarest may be left out.
     pub census: Vec<Anchored>,
     /// The groups of each client that is asked about.
+    #[serde(with = "lists")]
     pub clients: Vec<Vec<GroupId>>,
 }
 
@@ -39,6 +40,7 @@ pub struct Steered {
     /// The question's token.
     pub token: u64,
     /// The addresses of each pool's relays.
+    #[serde(with = "lists")]
     pub pools: Vec<Vec<String>>,
     /// One for each client, in order. A server that does not steer gives none.
     pub clients: Vec<Belonging>,
@@ -52,4 +54,28 @@ pub struct Belonging {
     /// The place of its pool in the list. Without one, any relay will do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pool: Option<u16>,
+}
+
+/// A Lexicon has no arrays of arrays, so each inner list travels in an object.
+mod lists {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct List<T> {
+        list: T,
+    }
+
+    pub(super) fn serialize<T: Serialize, S: Serializer>(
+        lists: &[Vec<T>],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(lists.iter().map(|list| List { list }))
+    }
+
+    pub(super) fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<Vec<T>>, D::Error> {
+        let lists = Vec::<List<Vec<T>>>::deserialize(deserializer)?;
+        Ok(lists.into_iter().map(|it| it.list).collect())
+    }
 }
