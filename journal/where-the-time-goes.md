@@ -93,3 +93,5 @@ Later loans of the same machine asked these, each written before its run.
 11. What do real-time live threads gain on the worst day, and does anything starve?
 12. Does doubling the connected servers add under 10% to the nodes' CPU? Behind relays, is the slowest live edit under 2 s when a zone is killed or cut off? Is `one-core-day` outlasted with backlog's least window? What are the unit costs for sizing a host?
 13. Do nine nodes behind relays still collapse when a killed zone returns?
+
+Three of those got no answer. The run with 90,000 servers, and `one-core-day`, had not ended after about seven and five minutes, when we gave the machine back. The run for sizing a host was not made.

@@ -13,3 +13,8 @@
   as they always have on a replica, and the proof is judged among those that nobody waits for.
 - **Test.** `live_edits_go_to_a_replica_that_has_lately_failed_sooner_than_to_a_node_with_none` never ends without the first fix. The second has no test of its own. Those that a write cannot pass a proof of a loss still pass.
 - **Not shown.** The workload has not been run again. [Late probes](late-probes-move-feeds.md) fed the same collapse, and those nodes may simply be too small for it.
+
+## The second run at full size
+
+With those fixes (`4d840d05`) and the same seed, the slowest live edit took 32 s, from 82, and the storm drained in 91 s, from 114. Every edit got its verdict. **But 19 retractions were still not hidden within 30 s, and the slowest took 40.**
+This was another machine, whose host stole 25 to 37% from the nodes until second 48, and the load tool lagged throughout. We did not trace what is left.
