@@ -12,7 +12,7 @@
 - **Fix.** Live edits go to the leader, or else to another replica that is fit, and only then elsewhere. A node with no replica first asks the leader whether it has reached the proof, which needs no line. If so the writes go on,
   as they always have on a replica, and the proof is judged among those that nobody waits for.
 - **Test.** `live_edits_go_to_a_replica_that_has_lately_failed_sooner_than_to_a_node_with_none` never ends without the first fix. The second has no test of its own. Those that a write cannot pass a proof of a loss still pass.
-- **Not shown.** The workload has not been run again. [Late probes](late-probes-move-feeds.md) fed the same collapse, and those nodes may simply be too small for it.
+- **Other causes.** [Late probes](late-probes-move-feeds.md) fed the same collapse, and those nodes may simply be too small for it.
 
 ## The second run at full size
 
