@@ -283,3 +283,11 @@ The reviewer added the second, since the first passes a checker that withholds n
 
 `a_report_is_refused_if_the_only_moderator_here_has_moved_out` dated from when a report stayed on its sender's server. In its place, `a_report_follows_the_only_moderator_here_who_has_moved_out` demands that the report is taken,
 that the moderator's new server lists it and the one from before the move, and that the member who stays is refused the list.
+
+## A second check of the reviewers' own changes
+
+A reviewer who wrote none of them read these, and ran nothing.
+
+- `a_report_follows_the_only_moderator_here_who_has_moved_out` and the added test of seals are as strict as what they replace, and `reporting.test.js` is stricter.
+- The retry in `mirror.rs` is slightly looser: a relay that forwards the first call, and answers later ones itself, would pass.
+- `polls.rs` counts frames more strictly, but no longer requires that one poll is enough.

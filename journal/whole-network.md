@@ -141,8 +141,9 @@ The last two have a larger host than the workload allows. The four runs cost abo
 | A relay | | 1.6; 1.1; 0; 0.4; 1.0 | 1.2; 1.1; 0; 0.4; 1.4 | 1.5; 1.3; 0; 0.5; 0.7 | 1.1; 0.9; 0; 0.4; 1.7 |
 | Checks met, of 18 | | 1 | 3 | 1 | 2 |
 
-The node is the one that lost least to its host, and "the rest" is idle or stolen. The limit of the drain is the hot group's 259,000 queued entries at [the pace for phones](late-host-backlog.md); the cores alone would allow about 6 s.
+The node is one that lost little to its host, and "the rest" is idle or stolen. The limit of the drain is the hot group's 259,000 queued entries at [the pace for phones](late-host-backlog.md); the cores alone would allow about 6 s.
 The checker found no lost or renumbered edit. It did not check texts on disks, since no run settled. In the first run 63 retractions were not hidden within 30 s, and every run left edits without a verdict.
+Each also left 62,000 to 87,000 views unsettled, and some erasures of the storm's retractions unfinished. The load tool lagged by 28 to 167 ms at p99.
 
 **The first run collapsed, and two of our own new changes were among the suspects.** Relays dropped late polls and moved their feeds, gates sent 15 million batches out of turn, and a least window let backlog flow while the hot group's live edits starved.
 [Feeds](feeding-relays.md), [what reaches a node](what-reaches-a-node.md) and [backlog on a late host](late-host-backlog.md) have each cause. Those loops did not show in the other three runs.
@@ -150,8 +151,8 @@ The checker found no lost or renumbered edit. It did not check texts on disks, s
 **Why the last were last.**
 
 - With nodes of four cores, Hearth got about two. The tunnels, the kernel and the machine's host took much of the rest. Live edits were therefore always late, so backlog got 2,000 to 20,000 verdicts a second, and 30,000 at most once they had ended.
-- With nodes of eight, backlog ran at 38,000 a second, and the relays were full: their threads waited three times as long as they ran. Clients then made 355,000 dials beside slow ones, and live edits waited tens of seconds. **So a full relay still makes more work, and does not slow the backlog of other groups.**
-- With 16 relays too, the last 294,000 edits took 50 s, at about 5,500 a second, on servers that were half idle. That looks like the hot group's pace. If that group had been given its whole pace from the storm's start, it would have ended first. We did not count why it was not.
+- With nodes of eight, backlog ran at up to 38,000 a second until second 60, and later as low as 2,500, and the relays were full: their threads waited three times as long as they ran. Clients then made 355,000 dials beside slow ones, and live edits waited tens of seconds. **So a full relay still makes more work, and does not slow the backlog of other groups.**
+- With 16 relays too, the last 294,000 edits took 50 s, at about 5,900 a second, on servers that were half idle. That looks like the hot group's pace. If that group had been given its whole pace from the storm's start, it would have ended first. We did not count why it was not.
 
 **We therefore did not try three networks, or 1,000 machines.** Their plans are in `workloads/`, and have been rehearsed only at a small fraction of their load.
 
