@@ -229,3 +229,21 @@ These are three runs each, made alternately on one machine of 32 cores, with thr
 | Edits with no verdict at the end | 0 | 0, **78,511**, 0 | 0, 0, 0 |
 | The nodes' CPU, s | | 1,010, 1,219, 1,008 | 987, 1,003, 971 |
 | Checks met | 16 | **8**, **5**, **9** | **11**, **11**, **10** |
+
+## The worst day with the beat, at a733125f
+
+These were three alternate runs each on 32 cores, with the seeds 782101 to 782103. The machine's host stole under 0.4 cores on average in every run. Each commit ran its own load tool.
+
+| | Limit | Release `9996345b` | Commit `a733125f` |
+|---|---|---|---|
+| Hot group visible, before the storm | 125 | 100, 97, 94 | 85, 88, 85 |
+| In the storm | 125 | **185**, **182**, **190** | **274**, **200**, **193** |
+| After the kill | 125 | **194**, **259**, **195** | **174**, **199**, **159** |
+| Hot group saved, in the storm | 80 | **170**, **166**, **183** | **105**, **116**, **108** |
+| After the kill | 80 | **176**, **225**, **177** | **89**, **107**, **96** |
+| Its slowest edit saved | 500 | **736**, **1,020**, **855** | 389, 418, 415 |
+| Half of the returning servers had every verdict, s | | 70, 77, 68 | 41, 48, 43 |
+| The storm drained, s | 60 | **114**, **114**, **111** | **102**, **106**, **102** |
+| Edits with no verdict at the end | 0 | 0, 0, 0 | 0, 0, 0 |
+| The nodes' CPU, s | | 1,053, 1,058, 1,045 | 730, 756, 740 |
+| Checks met | 16 | **9**, **9**, **9** | **11**, **11**, **11** |

@@ -10,7 +10,7 @@ The script samples every core 97 times a second, and sorts each sample by its ke
 ## The table
 
 **Each column is one run, on a different virtual machine.** The second has the beat, the two gates, the shortcut for sends and the new pace, and is the best run of that code. The third is nearly the same code on an older, busier machine.
-The last two also have a quicker load tool, which is [part of their gain](#how-much-is-the-tools). **The second column did not repeat:** three [alternate runs](../docs/performance.md#the-worst-day) on another machine drained in 102 to 106 s.
+The last two also have a quicker load tool, which is [part of their gain](#how-much-is-the-tools). **The second column did not repeat:** three [alternate runs](past-runs.md#the-worst-day-with-the-beat-at-a733125f) on another machine drained in 102 to 106 s.
 
 | | The limit | Before, `3cb252dc` | After, near `c4c52fc8` | After, `a733125f` |
 |---|---|---|---|---|
