@@ -119,7 +119,7 @@ Relays now keep most of a crowd's routine calls from the nodes, and backlog keep
 ### Four runs, and none carried it
 
 Each column is one run on a new set of machines, in a build with frame pointers. **The machines and the code both differ, so no column shows what one change gained.** In the second we swapped one node and one relay for quieter spares.
-The last two have a larger host than the workload allows. The four runs cost about 110 core-hours.
+The last two have a larger host than the workload allows. The four runs cost 98 core-hours.
 
 | | The limit | `419670cc` | `677864d1` | `4acf4cfd` | `4acf4cfd` |
 |---|---|---|---|---|---|
