@@ -39,6 +39,7 @@ pub use format::edit::{Action, Class, Content, Edit, Invitation, Permission, Pro
 pub use format::id::{EditId, GroupId, Hash, Nonce, Salt};
 pub use format::invalid::Invalid;
 pub use format::key::{Claim, PublicKey, SecretKey, Signature};
+pub use format::own::Own;
 pub use format::record::{PostUri, Record};
 pub use format::run::{Device, Draft, OpenRun, Run};
 pub use format::seen::{ChannelLimits, Entrance, SeenTimeout};

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce};
+use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce, Own};
 
 /// What a member wants to write.
 #[derive(Clone, Debug)]
@@ -96,12 +96,12 @@ pub(super) enum Topic {
 
 impl Topic {
     pub(super) fn of(author: &Did, id: EditId, action: &Action) -> Self {
-        match action {
-            Action::Found { .. } => Self::Founding,
-            Action::Post { .. } => Self::Body(subject((author, &id))),
-            Action::Revise { post, .. } => Self::Body(subject((author, post))),
-            Action::Retract { post } => Self::Retraction(subject((author, post))),
-            _ => Self::Other,
+        match action.own() {
+            Some(Own::Posts(..)) => Self::Body(subject((author, &id))),
+            Some(Own::Revises(post, _)) => Self::Body(subject((author, &post))),
+            Some(Own::Retracts(post)) => Self::Retraction(subject((author, &post))),
+            None if matches!(action, Action::Found { .. }) => Self::Founding,
+            Some(Own::Abandons(_) | Own::Revokes(_)) | None => Self::Other,
         }
     }
 }

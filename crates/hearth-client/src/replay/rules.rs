@@ -135,17 +135,21 @@ impl Rules {
     }
 
     fn note_blurring(&mut self, action: &Action) {
-        let thing = match *action {
-            Action::SetDoor {
-                joins_per_minute: Some(_),
-                ..
-            } => None,
-            Action::LimitChannel {
-                channel,
-                slow: Some(_),
-                ..
-            } => Some(channel),
-            _ => return,
+        let thing = if let Action::LimitChannel {
+            channel,
+            slow: Some(_),
+            ..
+        } = *action
+        {
+            Some(channel)
+        } else if let Action::SetDoor {
+            joins_per_minute: Some(_),
+            ..
+        } = action
+        {
+            None
+        } else {
+            return;
         };
         let Ok(page) = self.tables.page(PageKey::Core);
         if page.core().is_some_and(|it| it.seal.is_some()) && !self.blurred.contains(&thing) {
@@ -167,7 +171,43 @@ impl Rules {
             }
             Action::Recall { .. } => self.blurred.contains(&None),
             Action::Prove { .. } => !self.blurred.is_empty(),
-            _ => false,
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Timeout { .. }
+            | Action::GiveReason { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. } => false,
         }
     }
 

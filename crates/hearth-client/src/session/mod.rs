@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hearth_core::backoff::Backoff;
 use hearth_core::log::seen::Seen;
-use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, ProblemCode, Reply, Request};
+use hearth_core::wire::{Call, ClientMessage, Hello, Pass, Problem, Reply, Request};
 use hearth_core::{Device, GroupId, Invalid, PublicKey, Seq};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -230,14 +230,7 @@ impl Session {
     fn send_call(&mut self, token: u64) {
         if let Some((_, Asker::Caller(asked))) = self.calls.get(&token) {
             let (call, member) = (asked.0.clone(), asked.1.as_ref());
-            // An older server would close the connection, and its asker has another way.
-            let is_unknown = self.hello.as_ref().is_some_and(|it| !it.knows(&call));
-            if is_unknown && matches!(call, Call::GetWitnessed(_)) {
-                let why = "the host is too old to answer this";
-                let reply = Reply::Problem(ProblemCode::InvalidRequest.because(why));
-                self.calls.remove(&token);
-                return self.events.push_back(Event::Reply { token, reply });
-            }
+
             let pass = member.and_then(|member| self.pass(member));
             self.send(ClientMessage::Call(Box::new(Request { token, call, pass })));
         }

@@ -506,14 +506,6 @@ impl Action {
         !name.is_empty() && crate::text::is_blank(name)
     }
 
-    /// The body that this action pins, if any.
-    pub fn content(&self) -> Option<&Content> {
-        match self {
-            Self::Post { content, .. } | Self::Revise { content, .. } => Some(content),
-            _ => None,
-        }
-    }
-
     /// The edits that this action waits for, and that must have been saved.
     pub fn names(&self) -> [Option<EditId>; 2] {
         match *self {

@@ -10,6 +10,7 @@ pub mod edit;
 pub mod id;
 pub mod invalid;
 pub mod key;
+pub mod own;
 pub mod record;
 pub mod run;
 #[cfg(feature = "schema")]

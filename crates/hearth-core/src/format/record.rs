@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr};
 use memchr::memmem::Finder;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Action, Attachment, Content, Did, EditId, Invalid, Salt, cbor};
+use crate::{Action, Attachment, Content, Did, EditId, Invalid, Own, Salt, cbor};
 
 /// The Lexicon of a post's record, and the collection in its URI.
 pub const POST_COLLECTION: &str = "example.hearth.post";
@@ -91,10 +91,10 @@ pub struct PostUri {
 impl PostUri {
     /// The post of `owner`'s that their edit `id` makes, revises or retracts.
     pub fn touched_by(owner: Did, id: EditId, action: &Action) -> Option<Self> {
-        let post = match *action {
-            Action::Post { .. } => id,
-            Action::Revise { post, .. } | Action::Retract { post } => post,
-            _ => return None,
+        let post = match action.own()? {
+            Own::Posts(..) => id,
+            Own::Revises(post, _) | Own::Retracts(post) => post,
+            Own::Abandons(_) | Own::Revokes(_) => return None,
         };
         Some(Self { owner, post })
     }

@@ -171,7 +171,46 @@ impl OpenRun {
                     message: vouching_message(*epoch, devices),
                     sig: **sig,
                 }),
-                _ => None,
+                Action::Found { .. }
+                | Action::SetProfile { .. }
+                | Action::HandOver { .. }
+                | Action::Join { .. }
+                | Action::RequestJoin { .. }
+                | Action::Approve { .. }
+                | Action::SetDoor { .. }
+                | Action::Leave { .. }
+                | Action::SetName { .. }
+                | Action::CreateInvite { .. }
+                | Action::RevokeInvite { .. }
+                | Action::CreateChannel { .. }
+                | Action::CreatePrivateChannel { .. }
+                | Action::RenameChannel { .. }
+                | Action::CloseChannel { .. }
+                | Action::LimitChannel { .. }
+                | Action::CreateRole { .. }
+                | Action::ChangeRole { .. }
+                | Action::AssignRole { .. }
+                | Action::Pin { .. }
+                | Action::MovePin { .. }
+                | Action::Unpin { .. }
+                | Action::Hide { .. }
+                | Action::Remove { .. }
+                | Action::Ban { .. }
+                | Action::BanAndHide { .. }
+                | Action::Timeout { .. }
+                | Action::GiveReason { .. }
+                | Action::Post { .. }
+                | Action::Revise { .. }
+                | Action::React { .. }
+                | Action::ClearReaction { .. }
+                | Action::Retract { .. }
+                | Action::Abandon { .. }
+                | Action::RevokeKey { .. }
+                | Action::Recall { .. }
+                | Action::Report { .. }
+                | Action::Claim { .. }
+                | Action::EndSeal { .. }
+                | Action::Prove { .. } => None,
             })
     }
 

@@ -109,7 +109,42 @@ impl Action {
             } => Some(Closes::Door {}),
             Self::RevokeInvite { invite } => Some(Closes::Invite { invite }),
             Self::RevokeKey { key, .. } => Some(Closes::Key { did: author, key }),
-            _ => None,
+            Self::Found { .. }
+            | Self::SetProfile { .. }
+            | Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::CreatePrivateChannel { .. }
+            | Self::RenameChannel { .. }
+            | Self::CloseChannel { .. }
+            | Self::LimitChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::ChangeRole { .. }
+            | Self::AssignRole { .. }
+            | Self::Pin { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Hide { .. }
+            | Self::Ban { .. }
+            | Self::Timeout { .. }
+            | Self::GiveReason { .. }
+            | Self::Post { .. }
+            | Self::Revise { .. }
+            | Self::React { .. }
+            | Self::ClearReaction { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::Recall { .. }
+            | Self::Report { .. }
+            | Self::Vouch { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. }
+            | Self::Prove { .. } => None,
         }
     }
 }

@@ -183,10 +183,11 @@ impl<L: Ledger> Case<'_, L> {
 
         self.await_after(edit)?;
         let names = self.names(&edit.action)?;
-        match &edit.action {
-            Action::Join { invitation } => return self.join(invitation.as_deref(), names),
-            Action::RequestJoin {} => return self.request_join(),
-            _ => {}
+        if let Action::Join { invitation } = &edit.action {
+            return self.join(invitation.as_deref(), names);
+        }
+        if matches!(edit.action, Action::RequestJoin {}) {
+            return self.request_join();
         }
         let actor = self.actor(&edit.action)?;
         let names = names?;

@@ -21,21 +21,60 @@ const QUEUED_US: u64 = 600_000_000;
 
 /// What an edit imposes or lifts.
 #[derive(Clone, Copy, Serialize)]
-enum Restriction {
+pub enum Restriction {
+    /// This person is banned.
     Banned(Did),
+    /// This post is hidden.
     Hidden(EditId),
+    /// This role is not held by this member.
     WithoutRole(EditId, Did),
 }
 
 impl Restriction {
     /// That of an action, and whether the action imposes it.
-    fn of(action: &Action) -> Option<(Self, bool)> {
+    pub fn of(action: &Action) -> Option<(Self, bool)> {
         Some(match *action {
             Action::Ban { member, on } => (Self::Banned(member), on),
             Action::BanAndHide { member } => (Self::Banned(member), true),
             Action::Hide { post, on } => (Self::Hidden(post), on),
             Action::AssignRole { role, member, on } => (Self::WithoutRole(role, member), !on),
-            _ => return None,
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Remove { .. }
+            | Action::Timeout { .. }
+            | Action::GiveReason { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => return None,
         })
     }
 }

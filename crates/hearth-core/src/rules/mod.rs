@@ -40,6 +40,7 @@ pub use self::closings::{Closing, ClosingAt, LastClosing, ShutAt};
 use self::decide::{Case, Halt};
 pub use self::guards::Exclusion;
 pub use self::ledger::{Author, Barred, Decided, Ledger, Made, Tombstone};
+pub use self::liftings::Restriction;
 pub use self::memo::{Memo, MemoKey};
 pub use self::memory::MemoryLedger;
 pub use self::reasons::ReasonFor;

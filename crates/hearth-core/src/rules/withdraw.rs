@@ -84,11 +84,12 @@ impl<L: Ledger> Case<'_, L> {
         let (did, key, rules) = (self.signer.did, self.signer.key, self.rules);
         if let Some(seal) = self.core()?.seal.as_deref() {
             let awaits = |key| seal.awaited.contains(&Awaited { did, key });
-            let passes = match action {
+            let passes = match rules < 4 {
                 // Version 3 went by the group's own log alone.
-                _ if rules < 4 => seal.ended.is_none(),
-                Action::Report { .. } => awaits(Some(key)) && !awaits(None),
-                _ => false,
+                true => seal.ended.is_none(),
+                false => {
+                    matches!(action, Action::Report { .. }) && awaits(Some(key)) && !awaits(None)
+                }
             };
             if passes {
                 return Ok(());

@@ -63,12 +63,18 @@ impl WitnessedEdit {
         let each = (0..=u8::MAX)
             .zip(&edits)
             .filter_map(|(place, &(id, ref edit))| {
-                let post = match edit.action {
-                    Action::Retract { post } => Some(post),
-                    Action::HandOver { .. } => None,
-                    _ => return None,
-                };
-                Some(Self { place, id, post })
+                if let Action::Retract { post } = edit.action {
+                    return Some(Self {
+                        place,
+                        id,
+                        post: Some(post),
+                    });
+                }
+                matches!(edit.action, Action::HandOver { .. }).then_some(Self {
+                    place,
+                    id,
+                    post: None,
+                })
             });
         let mut seen = Vec::from_iter(each);
         if seen.iter().filter(|it| it.post.is_some()).count() < edits.len() {

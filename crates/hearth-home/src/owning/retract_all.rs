@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, GroupId, PostUri, Reason, Verdict};
+use hearth_core::{Action, GroupId, Own, PostUri, Reason, Verdict};
 use tokio::time::timeout;
 
 use super::Owning;
@@ -161,22 +161,26 @@ impl Owning {
                 .filter(|it| it.group == group && !(1..=traces.began).contains(&it.seq));
             traces.posts.extend(unseen.map(|it| it.record.uri.post));
             for stored in own.iter().filter(|stored| stored.group == group) {
-                match stored.edit.action {
+                match stored.edit.action.own() {
                     // An earlier search has seen to it.
-                    Action::Post { .. } if stored.seq().is_some_and(|seq| seq <= traces.began) => {}
+                    Some(Own::Posts(..)) if stored.seq().is_some_and(|seq| seq <= traces.began) => {
+                    }
                     // The host has never had it, or has its retraction, so only its record is left.
-                    Action::Post { .. }
+                    Some(Own::Posts(..))
                         if is_beyond_retracting(stored) && !traces.posts.contains(&stored.id()) =>
                     {
                         traces.retracted.insert(stored.id());
                     }
                     // Even if it is rejected. The host then tells whoever imports its record.
-                    Action::Post { .. } => _ = traces.posts.insert(stored.id()),
-                    Action::Retract { post } if stored.is_reliable(this) => {
+                    Some(Own::Posts(..)) => _ = traces.posts.insert(stored.id()),
+                    Some(Own::Retracts(post)) if stored.is_reliable(this) => {
                         traces.retracted.insert(post);
                         under_way.extend((stored.fate == Fate::Pending).then(|| stored.clone()));
                     }
-                    _ => {}
+                    Some(
+                        Own::Retracts(_) | Own::Revises(..) | Own::Abandons(_) | Own::Revokes(_),
+                    )
+                    | None => {}
                 }
             }
             for &post in traces

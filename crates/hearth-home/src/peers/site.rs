@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use hearth_client::peer::{Archive, BATCH_BYTES, Batch, Cargo, Genuine, Index, Site, Stamp};
 use hearth_client::{Client, View};
+use hearth_core::rules::Exclusion;
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Action, Class, Device, Did, EditId, GroupId, Receipt, Seq, Verdict};
+use hearth_core::{Class, Device, Did, EditId, GroupId, Receipt, Seq, Verdict};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
@@ -112,11 +113,7 @@ impl Site for Resident {
             .await?
             .iter()
             .filter(counts)
-            .any(|it| match it.edit.action {
-                Action::Ban { member, on } => on && member == peer,
-                Action::BanAndHide { member } | Action::Remove { member } => member == peer,
-                _ => false,
-            }))
+            .any(|it| matches!(Exclusion::of(&it.edit.action), Some(Exclusion::Banned(whom) | Exclusion::Removed(whom)) if whom == peer)))
     }
 
     async fn items(&self, ids: Vec<EditId>, bare: bool) -> io::Result<Batch> {

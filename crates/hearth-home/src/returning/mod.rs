@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Class, EditId, Grounds, Verdict, Wait};
+use hearth_core::{Action, Class, EditId, Grounds, Own, Verdict, Wait};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -88,11 +88,11 @@ impl Parcel {
     /// are judged as new, so they follow the others. A retraction that overtook its post would leave
     /// the replies with no parent, and a revocation would undo what its key signed.
     fn wave(&self) -> u8 {
-        match self.stored.edit.action {
-            Action::Abandon { .. } => 0,
-            Action::RevokeKey { .. } => 4,
-            Action::Retract { .. } => 3,
-            _ => 1 + u8::from(self.grounds.is_none()),
+        match self.stored.edit.action.own() {
+            Some(Own::Abandons(_)) => 0,
+            Some(Own::Revokes(_)) => 4,
+            Some(Own::Retracts(_)) => 3,
+            Some(Own::Posts(..) | Own::Revises(..)) | None => 1 + u8::from(self.grounds.is_none()),
         }
     }
 

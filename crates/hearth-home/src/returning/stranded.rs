@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::{Action, EditId, Grounds, Verdict, limits};
+use hearth_core::{Action, EditId, Grounds, Profile, Verdict, limits};
 use rusqlite::Connection;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -82,18 +82,17 @@ impl Link {
 
 /// If an edit sets a profile that is not public, whether the one that it replaces is known to be private.
 fn restates_privacy(db: &Connection, stored: &Stored) -> Result<Option<bool>, Error> {
-    match stored.edit.action {
-        Action::SetProfile {
-            replaces,
-            ref profile,
-            ..
-        } if !profile.public => {
-            let own = edits::get(db, replaces)?;
-            let is_own = own.is_some_and(|it| it.edit.action.closes(it.author).is_some());
-            Ok(Some(is_own || closings::has(db, stored.group, replaces)?))
-        }
-        _ => Ok(None),
-    }
+    let Action::SetProfile {
+        replaces,
+        profile: Profile { public: false, .. },
+        ..
+    } = stored.edit.action
+    else {
+        return Ok(None);
+    };
+    let own = edits::get(db, replaces)?;
+    let is_own = own.is_some_and(|it| it.edit.action.closes(it.author).is_some());
+    Ok(Some(is_own || closings::has(db, stored.group, replaces)?))
 }
 
 fn facts_of(db: &Connection, stored: &Stored) -> Result<Facts, Error> {
@@ -122,7 +121,43 @@ fn facts_of(db: &Connection, stored: &Stored) -> Result<Facts, Error> {
             | Action::Timeout { member, .. }
             | Action::HandOver { member } => Awaited::Member(member),
             Action::CreateInvite { .. } => Awaited::Right,
-            _ => Awaited::Member(stored.author),
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::GiveReason { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => Awaited::Member(stored.author),
         },
         moves: stored.moves_to().is_some(),
         joins: matches!(action, Action::Join { .. } | Action::RequestJoin {}),

@@ -198,10 +198,10 @@ impl Stored {
 
     /// The device that this revokes.
     pub(crate) fn revokes(&self) -> Option<PublicKey> {
-        match self.edit.action {
-            Action::RevokeKey { key, .. } => Some(key),
-            _ => None,
-        }
+        let Action::RevokeKey { key, .. } = self.edit.action else {
+            return None;
+        };
+        Some(key)
     }
 
     /// The standing that this gives its author, if it is saved.
@@ -210,7 +210,43 @@ impl Stored {
             Action::Found { .. } | Action::Join { .. } => Some(Standing::Active),
             Action::RequestJoin {} => Some(Standing::Requested),
             Action::Leave {} => Some(Standing::Left),
-            _ => None,
+            Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Timeout { .. }
+            | Action::GiveReason { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => None,
         }
     }
 

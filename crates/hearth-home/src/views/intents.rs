@@ -145,10 +145,8 @@ pub(crate) fn intent(
 
 /// The About that an action sets, unless that is empty.
 pub(crate) fn about(action: &Action) -> Option<&str> {
-    match action {
-        Action::Found { profile, .. } | Action::SetProfile { profile, .. } => {
-            Some(&*profile.about).filter(|about| !about.is_empty())
-        }
-        _ => None,
-    }
+    let (Action::Found { profile, .. } | Action::SetProfile { profile, .. }) = action else {
+        return None;
+    };
+    Some(&*profile.about).filter(|about| !about.is_empty())
 }

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use hearth_client::Writing;
+use hearth_core::rules::Restriction;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetVerdicts;
 use hearth_core::{
@@ -54,11 +55,12 @@ impl Writes {
 
     async fn send_again(&self, member: &Member, request: Resend) -> Result<Written, Error> {
         let stored = self.own_edit(member, request.edit).await?;
-        let fetched = match stored.edit.action {
-            Action::Revise { post, .. } if !stored.stands() => {
-                self.fetch_for_revision(member, stored.group, post).await
-            }
-            _ => None,
+        let fetched = if let Action::Revise { post, .. } = stored.edit.action
+            && !stored.stands()
+        {
+            self.fetch_for_revision(member, stored.group, post).await
+        } else {
+            None
         };
         if matches!(stored.edit.action, Action::Post { .. })
             && let Some(post) = self.again(member, request.clone()).await?.unsent
@@ -264,12 +266,11 @@ impl Writes {
             | action @ Action::EndSeal { .. }
             | action @ Action::Prove { .. } => {
                 // These do not say what their author saw, so nothing rules out a change since.
-                let part = match action {
-                    Action::Ban { .. } | Action::BanAndHide { .. } => Some("Banned"),
-                    Action::Hide { .. } => Some("Hidden"),
-                    Action::AssignRole { .. } => Some("Roles"),
-                    _ => None,
-                };
+                let part = Restriction::of(&action).map(|(it, _)| match it {
+                    Restriction::Banned(_) => "Banned",
+                    Restriction::Hidden(_) => "Hidden",
+                    Restriction::WithoutRole(..) => "Roles",
+                });
                 // If it was so already, a copy can have an effect only by undoing one.
                 overwrites.extend(part.filter(|_| met(Reason::NoChange)));
                 gains = part.filter(|_| overwrites.is_empty()).map(|part| {
@@ -407,14 +408,12 @@ impl Writes {
             return Ok(Base::None);
         };
         let own = self.db.read(move |db| edits::get(db, replaces)).await?;
-        match own.map(|it| it.edit.action) {
-            Some(Action::Found { profile, .. } | Action::SetProfile { profile, .. }) => {
-                return Ok(Base::Profile(profile));
-            }
-            Some(Action::CreateRole { spec } | Action::ChangeRole { spec, .. }) => {
-                return Ok(Base::Role(spec));
-            }
-            _ => {}
+        let replaced = own.map(|it| it.edit.action);
+        if let Some(Action::Found { profile, .. } | Action::SetProfile { profile, .. }) = replaced {
+            return Ok(Base::Profile(profile));
+        }
+        if let Some(Action::CreateRole { spec } | Action::ChangeRole { spec, .. }) = replaced {
+            return Ok(Base::Role(spec));
         }
         let visit = self.views.visit(member, of.group, CONFIRM_PATIENCE).await?;
         match self

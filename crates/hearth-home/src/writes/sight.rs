@@ -109,7 +109,43 @@ impl Writes {
             } => {
                 *saw = Some(self.seen_timeout(member, group, *whose).await?);
             }
-            _ => {}
+            Action::Found { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::GiveReason { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => {}
         }
         Ok(action)
     }

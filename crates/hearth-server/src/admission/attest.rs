@@ -99,7 +99,46 @@ fn check_hosts_words(node: &Node, open: &OpenRun) -> Result<(), Outcome> {
                     && trust()?.believes(closings)
             }
             Action::EndSeal { by: Some(by), .. } => by.serial >= trust()?.least_serial,
-            _ => continue,
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::CreateInvite { .. }
+            | Action::RevokeInvite { .. }
+            | Action::CreateChannel { .. }
+            | Action::CreatePrivateChannel { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::CreateRole { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Timeout { .. }
+            | Action::GiveReason { .. }
+            | Action::Post { .. }
+            | Action::Revise { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => continue,
         };
         if !is_sound {
             let invalid = Invalid::Mismatch("the host's signature in an edit");

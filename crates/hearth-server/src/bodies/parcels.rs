@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use hearth_core::wire::AttachedBody;
-use hearth_core::{Action, Blob, Did, EditId, GroupId, OpenRun, PostUri, Record};
+use hearth_core::{Blob, Did, EditId, GroupId, OpenRun, PostUri, Record};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -113,12 +113,8 @@ fn pinned(run: &OpenRun, attached: &AttachedBody) -> Option<Shown> {
         .action
         .content()
         .filter(|it| it.matches(&attached.bytes))?;
-    let post = match edit.action {
-        Action::Revise { post, .. } => post,
-        _ => *id,
-    };
-    let owner = run.run.author;
-    Some(Shown::record(PostUri { owner, post }, *id, *content))
+    let uri = PostUri::touched_by(run.run.author, *id, &edit.action)?;
+    Some(Shown::record(uri, *id, *content))
 }
 
 impl Shipment {

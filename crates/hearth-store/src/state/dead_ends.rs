@@ -54,13 +54,14 @@ impl DeadEnds {
             let next = self.in_log.range((run.group, DeadEnd::EveryEdit)..).next();
             let has_any = next.is_some_and(|it| it.0 == run.group);
             let twin_of = |id| open(run.group)?.memo(&Twin(id)).ok()?;
-            let is_stopped = |(id, edit): &(EditId, Edit)| match edit.action {
-                Action::Post { channel, .. }
-                    if has_any && (is_shut(channel) || twin_of(channel).is_some_and(is_shut)) =>
-                {
-                    !open(run.group).is_some_and(|it| is_settled(&it, &run, *id).unwrap_or(false))
-                }
-                _ => false,
+            let is_stopped = |(id, edit): &(EditId, Edit)| {
+                has_any
+                    && edit
+                        .action
+                        .posts_to()
+                        .is_some_and(|it| is_shut(it) || twin_of(it).is_some_and(is_shut))
+                    && !open(run.group)
+                        .is_some_and(|it| is_settled(&it, &run, *id).unwrap_or(false))
             };
             has(DeadEnd::EveryEdit)
                 || !self.rows.is_empty()

@@ -82,16 +82,14 @@ impl Mark {
         let (rank, closing) = (rank(action), Exclusion::of(action).map(Closing::of));
         let is_resend = edit.first_sending().is_some();
         // Whatever it passed could be rejected for want of the right that it gives up.
-        let resigns = match *action {
-            Action::AssignRole { member, on, .. } => !on && Some(member) == author,
-            _ => matches!(action, Action::Leave {}),
-        };
-        let may_pass_seal = match *action {
-            _ if resigns => false,
-            Action::AssignRole { on, .. } | Action::Approve { on, .. } => !on,
-            Action::SetProfile { ref profile, .. } => !(profile.public && profile.open),
-            _ => action.class() == Class::Moderation,
-        };
+        let resigns = matches!(action, Action::Leave {})
+            || matches!(*action, Action::AssignRole { member, on: false, .. } if Some(member) == author);
+        let may_pass_seal = !resigns
+            && match action {
+                Action::AssignRole { on, .. } | Action::Approve { on, .. } => !on,
+                Action::SetProfile { profile, .. } => !(profile.public && profile.open),
+                other => other.class() == Class::Moderation,
+            };
         let may_open = outlasts_a_closing(action, &Profile::default());
         Self {
             rank,
@@ -102,16 +100,8 @@ impl Mark {
             is_resend,
             names: action.names(),
             switch: switch(action),
-            pin: match action {
-                Action::Pin { list, post, .. }
-                | Action::MovePin { list, post, .. }
-                | Action::Unpin { list, post } => Some(subject((11, text::key(list), post))),
-                _ => None,
-            },
-            channel: match action {
-                Action::Post { channel, .. } => Some(subject(channel)),
-                _ => None,
-            },
+            pin: pin(action),
+            channel: action.posts_to().map(subject),
             moves: match action {
                 Action::Found { .. } => Some(Move::Founds),
                 Action::Join { .. } | Action::RequestJoin {} => Some(Move::Joins),
@@ -272,6 +262,16 @@ fn switch(action: &Action) -> Option<u64> {
         | Action::EndSeal { .. }
         | Action::Prove { .. } => return None,
     })
+}
+
+fn pin(action: &Action) -> Option<u64> {
+    let (Action::Pin { list, post, .. }
+    | Action::MovePin { list, post, .. }
+    | Action::Unpin { list, post }) = action
+    else {
+        return None;
+    };
+    Some(subject((11, text::key(list), post)))
 }
 
 /// The switch that a post's retraction sets.

@@ -33,7 +33,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::{HashMap, HashSet};
 use hearth_core::page::Core;
 use hearth_core::rules::Exclusion;
-use hearth_core::{Action, Did, Edit, EditId, PublicKey, Reason, Retry, Signature, Verdict, Wait};
+use hearth_core::{
+    Action, Did, Edit, EditId, Own, PublicKey, Reason, Retry, Signature, Verdict, Wait,
+};
 
 use self::mark::{Closing, Mark, Move, Rank};
 use self::plan::Plan;
@@ -211,21 +213,21 @@ impl Order {
             self.is_stale |= entry.jam.is_some();
             return;
         }
-        let withdrawn = match edit.action {
-            Action::Retract { post } => (self.get(&post))
+        if let Action::LimitChannel {
+            channel,
+            slow: Some(1..),
+            ..
+        } = edit.action
+        {
+            self.note_slow(subject(channel));
+        }
+        let withdrawn = match edit.action.own() {
+            Some(Own::Retracts(post)) => (self.get(&post))
                 .and_then(|it| it.mark.channel)
                 .map(|_| Withdrawn::Edit(post)),
-            Action::Abandon { edit } => Some(Withdrawn::Edit(edit)),
-            Action::RevokeKey { key, .. } => Some(Withdrawn::Key(subject(key))),
-            Action::LimitChannel {
-                channel,
-                slow: Some(1..),
-                ..
-            } => {
-                self.note_slow(subject(channel));
-                None
-            }
-            _ => None,
+            Some(Own::Abandons(edit)) => Some(Withdrawn::Edit(edit)),
+            Some(Own::Revokes(key)) => Some(Withdrawn::Key(subject(key))),
+            Some(Own::Posts(..) | Own::Revises(..)) | None => None,
         };
         if let Some(withdrawn) = withdrawn {
             self.withdrawals.insert(id, withdrawn);

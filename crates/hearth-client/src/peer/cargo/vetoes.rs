@@ -6,7 +6,7 @@
 //! to be revoked, nothing bars the edit and it would be saved blank, so the carrier lets go of it.
 
 use foldhash::HashSet;
-use hearth_core::{Action, Did, EditId, PublicKey, Reason, Verdict};
+use hearth_core::{Action, Did, EditId, Own, PublicKey, Reason, Verdict};
 
 use super::{Held, Hold};
 
@@ -19,10 +19,10 @@ pub(super) enum Veto {
 
 impl Veto {
     pub(super) fn of(action: &Action) -> Option<Self> {
-        match *action {
-            Action::Abandon { edit } => Some(Self::Edit(edit)),
-            Action::RevokeKey { key, .. } => Some(Self::Key(key)),
-            _ => None,
+        match action.own()? {
+            Own::Abandons(edit) => Some(Self::Edit(edit)),
+            Own::Revokes(key) => Some(Self::Key(key)),
+            Own::Posts(..) | Own::Revises(..) | Own::Retracts(_) => None,
         }
     }
 }

@@ -16,7 +16,7 @@ mod survey;
 
 pub use self::survey::Survey;
 use super::Ledger;
-use super::decide::{Case, Ruling};
+use super::decide::{Case, Ruling, ensure};
 use crate::page::{Awaited, SealStep, Waivers};
 use crate::{Action, Did, Effect, Entry, PageKey, PublicKey, Reason, limits};
 
@@ -78,22 +78,49 @@ pub fn may_enter<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<bool, L::Er
 impl Action {
     /// Whether it can be saved in a private channel's log. The others are for the channel's group.
     pub fn fits_a_channel(&self) -> bool {
-        matches!(
-            self,
+        match self {
             Self::Post { .. }
-                | Self::Revise { .. }
-                | Self::React { .. }
-                | Self::ClearReaction { .. }
-                | Self::Hide { .. }
-                | Self::Pin { .. }
-                | Self::MovePin { .. }
-                | Self::Unpin { .. }
-                | Self::Retract { .. }
-                | Self::Abandon { .. }
-                | Self::RevokeKey { .. }
-                | Self::Report { .. }
-                | Self::Prove { .. }
-        )
+            | Self::Revise { .. }
+            | Self::React { .. }
+            | Self::ClearReaction { .. }
+            | Self::Hide { .. }
+            | Self::Pin { .. }
+            | Self::MovePin { .. }
+            | Self::Unpin { .. }
+            | Self::Retract { .. }
+            | Self::Abandon { .. }
+            | Self::RevokeKey { .. }
+            | Self::Report { .. }
+            | Self::Prove { .. } => true,
+            Self::Found { .. }
+            | Self::SetProfile { .. }
+            | Self::HandOver { .. }
+            | Self::Join { .. }
+            | Self::RequestJoin { .. }
+            | Self::Approve { .. }
+            | Self::SetDoor { .. }
+            | Self::Leave { .. }
+            | Self::SetName { .. }
+            | Self::CreateInvite { .. }
+            | Self::RevokeInvite { .. }
+            | Self::CreateChannel { .. }
+            | Self::CreatePrivateChannel { .. }
+            | Self::RenameChannel { .. }
+            | Self::CloseChannel { .. }
+            | Self::LimitChannel { .. }
+            | Self::CreateRole { .. }
+            | Self::ChangeRole { .. }
+            | Self::AssignRole { .. }
+            | Self::Remove { .. }
+            | Self::Ban { .. }
+            | Self::BanAndHide { .. }
+            | Self::Timeout { .. }
+            | Self::GiveReason { .. }
+            | Self::Recall { .. }
+            | Self::Vouch { .. }
+            | Self::Claim { .. }
+            | Self::EndSeal { .. } => false,
+        }
     }
 }
 
@@ -103,10 +130,11 @@ impl<L: Ledger> Case<'_, L> {
         if action.fits_a_channel() || self.core()?.within.is_none() {
             return Ok(());
         }
-        Err(match action {
-            Action::Recall { .. } | Action::Claim { .. } | Action::Vouch { .. } => Reason::NoChange,
-            _ => Reason::NotPermitted,
-        }
-        .into())
+        let is_for_seal = matches!(
+            action,
+            Action::Recall { .. } | Action::Claim { .. } | Action::Vouch { .. }
+        );
+        ensure(!is_for_seal, Reason::NoChange)?;
+        Err(Reason::NotPermitted.into())
     }
 }

@@ -12,10 +12,10 @@ use crate::{Action, Did, Effect, Entry, OpenRun, Standing, Within};
 
 /// The log of reports that a run posts to, if it does.
 pub fn addressed(run: &OpenRun, rules: u16) -> Option<Within> {
-    let channel = run.edits.iter().find_map(|(_, edit)| match edit.action {
-        Action::Post { channel, .. } => Some(channel),
-        _ => None,
-    })?;
+    let channel = run
+        .edits
+        .iter()
+        .find_map(|(_, edit)| edit.action.posts_to())?;
     let within = Within::reports(channel.founded_group());
     (rules >= SINCE_RULES && within.channel == channel && within.log() == run.group)
         .then_some(within)

@@ -125,16 +125,16 @@ impl<L: Ledger> Case<'_, L> {
         HasTwins.put(self.ledger, &true);
         self.signer.has_twins.set(Some(true));
         self.returned_ms = Some(self.now_ms);
-        let effect = match action {
-            // A rejected retraction bars a post too, so an audit has to go by the entry.
-            Action::Post { .. }
-                if self.ledger.lacks_rejections() && !precedent.is_barred
-                    || self.tombstone(Barred::Post(self.id))?.is_some() =>
-            {
-                self.retract(twin)
-            }
-            Action::CreateInvite { .. } => self.hand_on_uses(twin),
-            _ => Ok(void(self.id)),
+        // A rejected retraction bars a post too, so an audit has to go by the entry.
+        let is_retracted = matches!(action, Action::Post { .. })
+            && (self.ledger.lacks_rejections() && !precedent.is_barred
+                || self.tombstone(Barred::Post(self.id))?.is_some());
+        let effect = if is_retracted {
+            self.retract(twin)
+        } else if matches!(action, Action::CreateInvite { .. }) {
+            self.hand_on_uses(twin)
+        } else {
+            Ok(void(self.id))
         };
         self.or_void(effect).map(Some)
     }
@@ -175,24 +175,65 @@ impl<L: Ledger> Case<'_, L> {
             return Ok(false);
         };
         let author = self.signer.did;
-        Ok(match (action, made) {
-            (Action::Post { .. }, Made::Post(_, owner)) => self.signer.known.member == Some(owner),
-            (Action::Revise { post, .. }, Made::Revision(at)) => matches!(
-                self.decided(post)?,
-                Some(Decided::Saved { made: Made::Post(place, _), .. }) if place == at
-            ),
-            (Action::CreateChannel { .. } | Action::CreatePrivateChannel { .. }, _)
-                if self.core()?.channel(&id).is_some() =>
-            {
-                self.act(seq)?.is_some_and(|it| it.author == author)
+        Ok(match action {
+            Action::Post { .. } => {
+                matches!(made, Made::Post(_, owner) if self.signer.known.member == Some(owner))
             }
-            (Action::CreateRole { .. }, _) if self.core()?.role(&id).is_some() => {
-                self.act(seq)?.is_some_and(|it| it.author == author)
+            Action::Revise { post, .. } => {
+                let Made::Revision(at) = made else {
+                    return Ok(false);
+                };
+                matches!(
+                    self.decided(post)?,
+                    Some(Decided::Saved { made: Made::Post(place, _), .. }) if place == at
+                )
             }
-            (Action::CreateInvite { .. }, _) => self.act(seq)?.is_some_and(|it| {
+            Action::CreateChannel { .. } | Action::CreatePrivateChannel { .. } => {
+                self.core()?.channel(&id).is_some()
+                    && self.act(seq)?.is_some_and(|it| it.author == author)
+            }
+            Action::CreateRole { .. } => {
+                self.core()?.role(&id).is_some()
+                    && self.act(seq)?.is_some_and(|it| it.author == author)
+            }
+            Action::CreateInvite { .. } => self.act(seq)?.is_some_and(|it| {
                 it.author == author && matches!(it.effect, Effect::CreateInvite { .. })
             }),
-            _ => false,
+            Action::Found { .. }
+            | Action::SetProfile { .. }
+            | Action::HandOver { .. }
+            | Action::Join { .. }
+            | Action::RequestJoin { .. }
+            | Action::Approve { .. }
+            | Action::SetDoor { .. }
+            | Action::Leave { .. }
+            | Action::SetName { .. }
+            | Action::RevokeInvite { .. }
+            | Action::RenameChannel { .. }
+            | Action::CloseChannel { .. }
+            | Action::LimitChannel { .. }
+            | Action::ChangeRole { .. }
+            | Action::AssignRole { .. }
+            | Action::Pin { .. }
+            | Action::MovePin { .. }
+            | Action::Unpin { .. }
+            | Action::Hide { .. }
+            | Action::Remove { .. }
+            | Action::Ban { .. }
+            | Action::BanAndHide { .. }
+            | Action::Timeout { .. }
+            | Action::GiveReason { .. }
+            | Action::React { .. }
+            | Action::ClearReaction { .. }
+            | Action::Retract { .. }
+            | Action::Abandon { .. }
+            | Action::RevokeKey { .. }
+            | Action::Recall { .. }
+            | Action::Report { .. }
+            | Action::Vouch { .. }
+            | Action::Claim { .. }
+            | Action::EndSeal { .. }
+            | Action::Prove { .. } => false,
         })
     }
 

@@ -236,10 +236,12 @@ fn shown_by<L: Ledger>(
             holders(ledger, |held| held.id == role)?
         }
         Action::Leave {} => return Ok(Vec::new()),
-        _ if action.class() == Class::Withdrawal || action.closes(did).is_none() => {
-            return Ok(Vec::new());
+        ref other => {
+            if other.class() == Class::Withdrawal || other.closes(did).is_none() {
+                return Ok(Vec::new());
+            }
+            Vec::new()
         }
-        _ => Vec::new(),
     };
     let mut devices = devices_of(ledger, &members)?;
     let key = Some(run.run.key);

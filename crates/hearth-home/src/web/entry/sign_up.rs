@@ -119,10 +119,10 @@ impl App {
             Some((first, _)) => edits::next(db, &did, first),
             None => Ok(None),
         });
-        Ok(match second.await?.map(|(_, it)| it.edit.action) {
-            Some(Action::SetName { name }) => Some(name),
-            _ => None,
-        })
+        let Some(Action::SetName { name }) = second.await?.map(|(_, it)| it.edit.action) else {
+            return Ok(None);
+        };
+        Ok(Some(name))
     }
 
     async fn has_namesake(&self, invite: EditId, name: &str) -> Result<bool, Error> {

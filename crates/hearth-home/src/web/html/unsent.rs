@@ -175,13 +175,13 @@ fn kind(action: &Action) -> String {
     match action {
         Action::Revise { .. } => "Revision".into(),
         Action::Retract { .. } => "Retraction".into(),
-        _ => {
+        other => {
             let spaced = |letter: char| match letter {
                 'A'..='Z' => format!(" {}", letter.to_ascii_lowercase()),
                 '_' => " ".into(),
                 _ => letter.into(),
             };
-            let name = action_name(action);
+            let name = action_name(other);
             let (first, rest) = name.split_at(1);
             first.to_uppercase() + &rest.chars().map(spaced).collect::<String>()
         }

@@ -75,7 +75,8 @@ impl Request {
             } => (Some(channel), Some(replaces)),
             CloseChannel { channel } | LimitChannel { channel, .. } => (Some(channel), None),
             ChangeRole { role, replaces, .. } => (Some(role), Some(replaces)),
-            AssignRole { role, .. } => (Some(role), None),
+            AssignRole { role, .. } | CreatePrivateChannel { role, .. } => (Some(role), None),
+            GiveReason { edit, .. } => (Some(edit), None),
             Pin { post, below, .. } | MovePin { post, below, .. } => (Some(post), below),
             Unpin { post, .. }
             | Hide { post, .. }
@@ -85,7 +86,29 @@ impl Request {
                 channel, parent, ..
             } => (Some(channel), parent),
             Revise { post, replaces, .. } => (Some(post), Some(replaces)),
-            _ => (None, None),
+            Found { .. }
+            | HandOver { .. }
+            | RequestJoin { .. }
+            | Approve { .. }
+            | SetDoor { .. }
+            | Leave { .. }
+            | SetName { .. }
+            | CreateInvite { .. }
+            | CreateChannel { .. }
+            | CreateRole { .. }
+            | Remove { .. }
+            | Ban { .. }
+            | BanAndHide { .. }
+            | Timeout { .. }
+            | Retract { .. }
+            | Abandon { .. }
+            | RevokeKey { .. }
+            | Recall { .. }
+            | Report { .. }
+            | Vouch { .. }
+            | Claim { .. }
+            | EndSeal { .. }
+            | Prove { .. } => (None, None),
         };
         first.into_iter().chain(second)
     }

@@ -28,12 +28,14 @@ impl<L: Ledger> Case<'_, L> {
         if matches!(effect, Ok(_) | Err(Halt::Rejected(_))) {
             ranking.store(self.ledger);
         }
-        match action {
-            Action::Join {
-                invitation: Some(given),
-            } if !self.was_free(&stamp, given.invite) => self.use_again(given.invite, effect),
-            _ => effect,
+        if let Action::Join {
+            invitation: Some(given),
+        } = action
+            && !self.was_free(&stamp, given.invite)
+        {
+            return self.use_again(given.invite, effect);
         }
+        effect
     }
 
     fn set_again(
@@ -70,8 +72,8 @@ impl<L: Ledger> Case<'_, L> {
                 self.active_since(ranking, member, stamp)?;
             }
             Action::Join { .. } | Action::SetProfile { .. } => {}
-            _ => {
-                if let [Some(object), _] = action.names() {
+            ref other => {
+                if let [Some(object), _] = other.names() {
                     self.needs(object)?;
                 }
             }

@@ -61,9 +61,11 @@ pub(super) fn dialog(group: &Group, did: Did) -> Content {
 
 fn roles(group: &Group, (_, row): &Seated) -> Markup {
     let ahead = |id| {
-        group.ahead.iter().rev().find_map(|it| match it.action {
-            Action::AssignRole { role, member, on } if (role, member) == (id, row.did) => Some(on),
-            _ => None,
+        group.ahead.iter().rev().find_map(|it| {
+            let Action::AssignRole { role, member, on } = it.action else {
+                return None;
+            };
+            ((role, member) == (id, row.did)).then_some(on)
         })
     };
     html! {
