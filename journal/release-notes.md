@@ -1,7 +1,52 @@
-# The long notes of two releases
+# The long notes of three releases
 
 The [changelog](../CHANGELOG.md) once listed every fix and every cost, in 3,100 words, and a user could not find in them what they had to do.
 It now has a few lines for each release, and [the manual](../docs/upgrading.md) has the steps. The lists are kept here as they stood. Their links lead to today's pages.
+
+## What 0.3.0 added
+
+- [`hearth host`](../docs/hosting.md) runs a whole community behind one HTTPS port, and gets its certificate.
+- A personal server has `backup`, `restore`, `/health`, `/metrics` and `sign-up limit`. A phrase brings its account to any server that takes sign-ups for one of its groups.
+- A channel can be [private](../docs/moderation.md#private-channels) to the holders of a role.
+- A [report](../docs/moderation.md#reports) reaches a group's moderators on any server. A ban, removal or timeout can carry a reason. `hearth report`, `reports` and `why` are new.
+- `@everyone` and `@role` notify, if their author may announce. Each channel can be set to all posts, mentions or muted. `hearth unread`, `channel notify` and `members --find` are new.
+- [Search](../docs/searching.md) covers a whole group, with stems, `from:` and `in:`. `hearth search`, `show` and `thread` are new. Indexes take up to 1 GiB of a personal server's disk (`--search-quota`).
+- Relays answer most of what their clients ask, so a reconnect storm leaves the nodes more time for edits. A relay can no longer make a view seem fresh. Live edits and newcomers no longer wait behind a storm at a relay.
+- Relays that are given `--url` form [pools](../docs/relays.md#pools), and the host steers each client to the relays that already follow its groups. A group that nobody watches costs the nodes less for each relay.
+- Relays tell nodes only what is news, and say themselves that a live edit is only waiting. They move only writers away from a node that is late. The witnesses of a retraction share one answer (`getWitnessed`). A workload can kill every relay at once.
+- Nodes save an edit with one round trip and one write of the log, where they needed two of each.
+- On a busy node, a revision is saved almost as soon as a post. An overloaded leader is no longer sent the same edits again and again.
+- A crowd sees posts sooner, and a few jittery readers no longer slow its backlog.
+- `hearth-load fleet` has `--keep` and `--outside`, prints its progress, and goes on without a late or lost load machine. `bench/sizing.py` sizes a host. The tool adds less delay of its own, so compare figures only under one build of it.
+- Live edits share neither a node's thread of admission nor a relay's link with backlog, and a storm drains sooner.
+- Clients stay with their server, and send nothing again, merely because the whole host is late.
+- A node that moves needs its new address only in its own settings. Slow name servers and long lines only delay links.
+- For bots there are an [OpenAPI file](../docs/openapi.json), an example in Python, tokens that only read or are for one group, and plain fields in `follow`.
+- From this release on, [`cluster upgrade`](../docs/formats.md#upgrade) checks the installed program on every node, and restarts them together.
+- A node that is rebooted cleanly while another is dead comes back by itself.
+- A node on a slow machine leads fewer shards, and busy shards are led by different nodes. In a cluster of twelve or more, a missing text is no longer sought on every node.
+- `cluster status` names every wait after a reboot, and warns of a zone whose loss would stop a shard.
+
+## What 0.3.0 fixed
+
+- A revision during a move or a crash no longer loses its post's files, and a revision is saved only once its text has come.
+- `go-on` covers no node that starts while it runs, and ends a wait for an emptied node even if the rebooted one has missed the shard's last move. A node that has missed a group's founding serves that group even while the catalog has no majority.
+- A post that a carrier has delivered no longer stays pending because one receipt came too early, and a carrier whose quota is full no longer stalls for minutes.
+- `getBodies` never calls a current version `replaced`, at a relay or at a node that lags.
+- A hung disk of texts or attachments no longer stops its node's log, or erasure on its other disk. Files that an `uncached` revision drops are erased on every replica.
+- A feed that has fallen behind on long posts catches up, where it used to read each text up to sixty times.
+- Stopped shards no longer block other groups' revisions, and a full disk keeps no retracted text.
+- When a zone is lost during a storm, clients leave its servers within about a second, where some took half a minute. An emptied node asks for its texts in a ninth of the bytes.
+- A shard that is only slow answers `busy`, and no longer `no_majority`.
+- A write is stored or refused within five seconds, however silent the host is. `resend` queues its copy without a majority.
+- A personal server gives up an unwatched group's texts when a slow relay has brought no news of it for 26 seconds. It then discards the group's search index too.
+- A carrier saves posts behind a retracted draft. An edit for a shard that was given up is listed as `lost`.
+- After a disaster, a returning hand-over restores its owner, and replies keep their threads. A rejection that a paired device may overrule is listed as pending, with `why: "unknown"`.
+- After a disaster, neither a member whose ban was lost nor a device whose revocation was lost reads a private group. The host hides a post whose retraction it cannot tell from a thief's.
+- A post that is sent again, or written while another waits for slow mode, passes no ban that has failed on another of your devices.
+- A group's export holds no words of a rejected edit.
+- The web app checks a newcomer's recovery phrase, ends sessions reliably, marks owners and moderators, and counts unread posts rightly.
+- Notifications survive a wrong clock and a machine without IPv6. A logout no longer makes a node's restart count as a reboot.
 
 ## What 9996345b fixed
 
