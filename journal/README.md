@@ -40,6 +40,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [one-budget](one-budget.md): The single budget that classes replaced
 - [first-seconds](first-seconds.md): Saving through the storm and a failover
 - [ticks](ticks.md): Gathering live edits once
+- [lagging-pile](lagging-pile.md): Why the hot group's backlog was left for last, and what the pace for phones costs
 - [late-host-backlog](late-host-backlog.md): Two floors for backlog that lost, what sets a storm's tail, and revisions' early texts
 - [waiting-for-cores](waiting-for-cores.md): Why a node's threads wait beside idle cores, and seven ways to schedule them
 - [beat](beat.md): One beat, and deciding before the commit

@@ -152,7 +152,7 @@ Each also left 62,000 to 87,000 views unsettled, and some erasures of the storm'
 
 - With nodes of four cores, Hearth got about two. The tunnels, the kernel and the machine's host took much of the rest. Live edits were therefore always late, so backlog got 2,000 to 20,000 verdicts a second, and 30,000 at most once they had ended.
 - With nodes of eight, backlog ran at up to 38,000 a second until second 60, and later as low as 2,500, and the relays were full: their threads waited three times as long as they ran. Clients then made 355,000 dials beside slow ones, and live edits waited tens of seconds. **So a full relay still makes more work, and does not slow the backlog of other groups.**
-- With 16 relays too, the last 294,000 edits took 50 s, at about 5,900 a second, on servers that were half idle. That looks like the hot group's pace. If that group had been given its whole pace from the storm's start, it would have ended first. We did not count why it was not.
+- With 16 relays too, the last 294,000 edits took 50 s, at about 5,900 a second, on servers that were half idle. That looks like the hot group's pace. If that group had been given its whole pace from the storm's start, it would have ended first. [The count](lagging-pile.md) came later.
 
 **We therefore did not try three networks, or 1,000 machines.** Their plans are in `workloads/`, and have been rehearsed only at a small fraction of their load.
 

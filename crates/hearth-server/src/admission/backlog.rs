@@ -33,6 +33,28 @@ pub(super) struct BacklogGate<'a> {
     piles: Piles,
 }
 
+/// A round while it is being taken.
+struct Taking {
+    round: Round,
+    /// The runs that have left their piles for it, and their size.
+    runs: usize,
+    size: Size,
+    /// The edits among them that the node's credit has yet to be charged for.
+    uncharged_edits: usize,
+    /// The groups that are ahead of their pace.
+    ahead: HashMap<GroupId, Waiting>,
+    /// The edits that each shard may still be sent, and the most in one command.
+    rooms: HashMap<ShardId, usize>,
+    most_edits: usize,
+}
+
+impl Taking {
+    fn room(&self, key: Key) -> usize {
+        let room = key.and_then(|shard| self.rooms.get(&shard));
+        room.map_or(self.most_edits, |it| *it)
+    }
+}
+
 impl<'a> BacklogGate<'a> {
     pub(super) fn new(admission: &'a Arc<Admission>, number: usize) -> Self {
         Self {
@@ -102,26 +124,49 @@ impl<'a> BacklogGate<'a> {
         self.has_backlog() && self.gate.has_room()
     }
 
-    /// Takes a command's worth from one pile after another, until there are enough runs to check together.
+    /// Takes a command's worth from the pile that lags, and then from one pile after another, until there are enough
+    /// runs to check together.
     fn take_round(&mut self, now: Instant) -> Round {
-        if !self.has_work() {
+        let lagging = self.piles.lagging();
+        self.gate.forwarder.set_apart(lagging);
+        let has_work = self.has_work();
+        if !has_work && lagging.is_none() {
             return Vec::new();
         }
         let Admission { node, pacer, .. } = &**self.gate.admission;
-        let mut ahead = pacer.ahead(now);
-        let mut rooms = self.gate.forwarder.backlog_rooms(now);
-        let room_edits = self.gate.forwarder.room().min(ROUND.edits);
-        // The window has room for two commands, so that one is checked while the other is decided.
-        let most_edits = (self.gate.forwarder.window_edits() / 2).min(COMMAND_EDITS);
+        let mut taking = Taking {
+            round: Vec::new(),
+            runs: 0,
+            size: Size::default(),
+            uncharged_edits: 0,
+            ahead: pacer.ahead(now),
+            rooms: self.gate.forwarder.backlog_rooms(now),
+            // The window has room for two commands, so that one is checked while the other is decided.
+            most_edits: (self.gate.forwarder.window_edits() / 2).min(COMMAND_EDITS),
+        };
+        // It is charged only with the next turn, or it could leave the others no credit, round after round.
+        if lagging.is_some() && node.credit.grant_edits() == Grant::All {
+            self.take_turn(lagging, true, &mut taking, now);
+        }
+        if has_work {
+            self.take_turns(&mut taking, now);
+        }
+        node.credit.charge_edits(taking.uncharged_edits);
+        taking.round
+    }
+
+    fn take_turns(&mut self, taking: &mut Taking, now: Instant) {
+        let credit = &self.gate.admission.node.credit;
+        let end_edits = taking.size.edits + self.gate.forwarder.room().min(ROUND.edits);
+        let end_runs = ROUND_RUNS.min(taking.runs + BATCH_RUNS);
         let storm = (self.gate.admission.budget.load().draining >= STORM_SENDERS).then_some(now);
-        let (mut round, mut runs, mut size) = (Vec::new(), 0, Size::default());
-        while runs < BATCH_RUNS && size.edits < room_edits && size.bytes < ROUND.bytes {
-            let room = |key: Key| {
-                key.and_then(|it| rooms.get(&it).copied())
-                    .unwrap_or(most_edits)
-            };
-            let (has_room, is_due) = (|key| room(key) > 0, |group| !ahead.contains_key(&group));
-            let grant = node.credit.grant_edits();
+        while taking.runs < end_runs
+            && taking.size.edits < end_edits
+            && taking.size.bytes < ROUND.bytes
+        {
+            let has_room = |key| taking.room(key) > 0;
+            let is_due = |group| !taking.ahead.contains_key(&group);
+            let grant = credit.grant_edits();
             let is_spare = grant == Grant::All;
             if is_spare {
                 self.admit(has_room, is_due, storm, now);
@@ -130,37 +175,45 @@ impl<'a> BacklogGate<'a> {
             let may_go = |key| is_open && has_room(key);
             let Some(key) = self.piles.next(
                 may_go,
-                is_open_by(&ahead),
+                is_open_by(&taking.ahead),
                 is_spare.then_some(is_due),
                 storm,
             ) else {
                 self.gate.is_blocked = self.has_backlog();
                 break;
             };
-            let (before, end_edits) = (size.edits, size.edits + room(key).min(most_edits));
-            while runs < ROUND_RUNS
-                && size.edits < end_edits
-                && size.bytes < ROUND.bytes
-                && let Some(mut ticket) = (self.piles).pop(
-                    key,
-                    is_open_by(&ahead),
-                    is_spare.then_some(|group| !ahead.contains_key(&group)),
-                )
-            {
-                runs += 1;
-                size += ticket.size;
-                let weight = pace::weight_of(ticket.size.edits, &ticket.submission.bodies);
-                ticket.paced = if ticket.can_wait() { weight } else { 0 };
-                let waiting = pacer.take(ticket.group, weight, !ticket.can_wait(), now);
-                ahead.extend(waiting.map(|it| (ticket.group, it)));
-                round.extend(self.gate.place(ticket));
-            }
-            node.credit.charge_edits(size.edits - before);
-            if let Some(room) = key.and_then(|shard| rooms.get_mut(&shard)) {
-                *room = room.saturating_sub(size.edits - before);
-            }
+            self.take_turn(key, is_spare, taking, now);
+            credit.charge_edits(std::mem::take(&mut taking.uncharged_edits));
         }
-        round
+    }
+
+    /// Takes up to a command's worth from one pile. Long backlogs go only if time `is_spare`.
+    fn take_turn(&mut self, key: Key, is_spare: bool, taking: &mut Taking, now: Instant) {
+        let pacer = &self.gate.admission.pacer;
+        let before = taking.size.edits;
+        let end_edits = before + taking.room(key).min(taking.most_edits);
+        while taking.runs < ROUND_RUNS
+            && taking.size.edits < end_edits
+            && taking.size.bytes < ROUND.bytes
+            && let Some(mut ticket) = self.piles.pop(
+                key,
+                is_open_by(&taking.ahead),
+                is_spare.then_some(|group| !taking.ahead.contains_key(&group)),
+            )
+        {
+            taking.runs += 1;
+            taking.size += ticket.size;
+            let weight = pace::weight_of(ticket.size.edits, &ticket.submission.bodies);
+            ticket.paced = if ticket.can_wait() { weight } else { 0 };
+            let waiting = pacer.take(ticket.group, weight, !ticket.can_wait(), now);
+            taking.ahead.extend(waiting.map(|it| (ticket.group, it)));
+            taking.round.extend(self.gate.place(ticket));
+        }
+        let edits = taking.size.edits - before;
+        if let Some(room) = key.and_then(|shard| taking.rooms.get_mut(&shard)) {
+            *room = room.saturating_sub(edits);
+        }
+        taking.uncharged_edits += edits;
     }
 
     /// Lets senders in from the lobby until some long backlog may go.

@@ -117,6 +117,8 @@ pub(super) struct Forwarder<'a> {
     /// The live edits in each shard's overdue batches.
     overdue: HashMap<ShardId, usize>,
     window: Window,
+    /// The shard that has a window of its own, of the same size.
+    apart: Option<ShardId>,
     /// For how many pairs of cores the gate works.
     breadth: u32,
     delays: Delays,
@@ -143,6 +145,7 @@ impl<'a> Forwarder<'a> {
             announcements: Announcements::default(),
             overdue: Default::default(),
             window: Window::new(Instant::now()),
+            apart: None,
             breadth: (2 * half_the_cores()).div_ceil(gates) as u32,
             delays: Delays::default(),
             openings: 0,
@@ -155,7 +158,19 @@ impl<'a> Forwarder<'a> {
 
     /// How many more edits may be sent now. Ask only when some are waiting.
     pub(super) fn room(&mut self) -> usize {
-        self.window.room(self.node.pressure.beats() * self.breadth)
+        let scale = self.node.pressure.beats() * self.breadth;
+        let apart_edits = self.apart_batches().map(|it| it.counted_edits).sum();
+        self.window.room(scale, apart_edits)
+    }
+
+    /// Gives one shard, or none, a window of its own. The [shard's room](Self::backlog_rooms) keeps it within that.
+    pub(super) fn set_apart(&mut self, shard: Option<ShardId>) {
+        self.apart = shard;
+    }
+
+    fn apart_batches(&self) -> impl Iterator<Item = &Batch> {
+        let ids = |shard| self.by_shard.range((shard, 0)..=(shard, u64::MAX));
+        (self.apart.into_iter().flat_map(ids)).filter_map(|(_, id)| self.batches.get(id))
     }
 
     /// How many edits may be on their way in all.
@@ -192,6 +207,10 @@ impl<'a> Forwarder<'a> {
             .map(|shard| (*shard, most_edits(shard).div_ceil(sharers)))
             .collect();
         self.batches.values().for_each(|it| it.take_up(&mut rooms));
+        if let Some(room) = self.apart.and_then(|shard| rooms.get_mut(&shard)) {
+            let apart_edits = self.apart_batches().map(|it| it.edits).sum();
+            *room = self.window.room_after(apart_edits).min(*room);
+        }
         rooms
     }
 

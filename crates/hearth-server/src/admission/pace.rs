@@ -141,12 +141,12 @@ impl Pace {
 
 /// The backlog edits a second that an audience can be sent, if it is a crowd.
 fn limit_for(audience: &Audience) -> Option<(GroupId, f64)> {
-    let most = match audience.partial {
-        true => PARTIAL_ENTRIES_PER_SECOND,
-        false => ENTRIES_PER_SECOND,
-    };
-    let usual = (COPIES_PER_SECOND / f64::from(audience.readers)).min(most);
-    let limit = usual * f64::from(audience.room) / 100.0;
+    let usual = (COPIES_PER_SECOND / f64::from(audience.readers)).min(ENTRIES_PER_SECOND);
+    let mut limit = usual * f64::from(audience.room) / 100.0;
+    // A late crowd and a phone each set a bound. Their product would give way twice over.
+    if audience.partial {
+        limit = limit.min(PARTIAL_ENTRIES_PER_SECOND);
+    }
     (audience.partial || audience.readers >= CROWD_READERS).then_some((audience.group, limit))
 }
 
@@ -384,6 +384,8 @@ mod tests {
         assert_eq!(limits, [None, Some(10e3), Some(3.5e3), Some(875.0)]);
         let with_a_phone = [(1, 100), (10_000, 100)].map(|it| limit(it, true));
         assert_eq!(with_a_phone, [Some(3.5e3), Some(1750.0)]);
+        let late_with_a_phone = [(300, 50), (300, 10)].map(|it| limit(it, true));
+        assert_eq!(late_with_a_phone, [Some(3.5e3), Some(1e3)]);
     }
 
     #[test]

@@ -7,6 +7,8 @@
 //! *ripe*, and meanwhile more senders are let in. A few returning servers never wait.
 //!
 //! A pile with a [paced](super::pace) group goes before the others, since that can never make up for a turn that it misses.
+//! That is no help while the others fill the window for longer than a pace can save up. So the highest such pile, which
+//! *lags*, has a turn in every round and a window of its own. See `journal/lagging-pile.md`.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -24,6 +26,8 @@ const RIPE_EDITS: usize = 256;
 const RIPE_AFTER: Duration = Duration::from_millis(750);
 /// The same if it holds a retraction, moderation or a short backlog.
 const PROMPT_AFTER: Duration = Duration::from_millis(150);
+/// A pile with a paced group lags once it has this many edits.
+const LAGGING_EDITS: usize = 1024;
 /// One turn in this many goes to the oldest pile, even if others have runs that cannot wait.
 const TURNS: u32 = 4;
 
@@ -79,6 +83,14 @@ impl Piles {
             pile.queue.push(ticket).is_none(),
             "only live runs are refused"
         );
+    }
+
+    /// The shard of the pile that lags, if one does.
+    pub(super) fn lagging(&self) -> Option<ShardId> {
+        let paced = self.piles.iter().filter(|(_, pile)| pile.is_paced);
+        let heights = paced.filter_map(|(key, pile)| Some((pile.queue.edits(), (*key)?)));
+        let (edits, shard) = heights.max()?;
+        (edits >= LAGGING_EDITS).then_some(shard)
     }
 
     /// Whether any run of a long backlog may go.
@@ -205,6 +217,21 @@ mod tests {
         ticket.is_aside = true;
         piles.add(Some(ShardId(2)), ticket);
         assert_eq!(turns(&mut piles, 9, true), [(2, 1), (0, 1), (1, 1)]);
+    }
+
+    #[test]
+    fn of_the_piles_with_a_paced_group_only_the_highest_lags_and_only_while_it_is_high() {
+        let (mut piles, sender) = (Piles::default(), Sender::new(1, Arc::default()));
+        add(&mut piles, 0, Class::Backlog, 9 * LAGGING_EDITS);
+        let mut lagging_after = |shard: u8, edits| {
+            let mut ticket = Ticket::sample(&sender, Class::Backlog, shard, edits);
+            ticket.is_aside = true;
+            piles.add(Some(ShardId(shard.into())), ticket);
+            piles.lagging().map(|it| it.0)
+        };
+        assert_eq!(lagging_after(1, LAGGING_EDITS - 1), None);
+        assert_eq!(lagging_after(2, LAGGING_EDITS), Some(2));
+        assert_eq!(lagging_after(1, 2), Some(1));
     }
 
     #[test]

@@ -89,9 +89,15 @@ impl Window {
     /// How many more edits may be sent now. Ask only when some are waiting.
     ///
     /// A gate that works for more cores, or whose ticks last longer, needs `scale` times as much on the way.
-    pub(super) fn room(&mut self, scale: u32) -> usize {
+    /// Of the edits that are on their way, `apart_edits` do not count.
+    pub(super) fn room(&mut self, scale: u32, apart_edits: usize) -> usize {
         self.scale = scale as usize;
-        let room = self.edits.saturating_sub(self.used_edits);
+        self.room_after(self.used_edits.saturating_sub(apart_edits))
+    }
+
+    /// The room in a window of this size that holds `used_edits`. This one may then grow if that one is full.
+    pub(super) fn room_after(&mut self, used_edits: usize) -> usize {
+        let room = self.edits.saturating_sub(used_edits);
         // A few large batches cost less than many small ones.
         if room < self.edits / 8 {
             self.was_full = true;
@@ -177,6 +183,18 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn edits_that_are_set_apart_leave_the_others_their_room_and_can_make_the_window_grow() {
+        let start = Instant::now();
+        let mut window = Window::new(start);
+        window.used_edits = FIRST_EDITS + 100;
+        assert_eq!(window.room(1, FIRST_EDITS), FIRST_EDITS - 100);
+        window.note_answer(Duration::ZERO, Duration::ZERO, start + PERIOD);
+        assert_eq!(window.room_after(FIRST_EDITS), 0);
+        window.note_answer(Duration::ZERO, Duration::ZERO, start + 2 * PERIOD);
+        assert_eq!(window.edits, FIRST_EDITS * 9 / 8);
     }
 
     #[test]
