@@ -172,6 +172,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-after-tickets](checking-after-tickets.md): Checking the promises after tickets and the upgrade command
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [checking-tickets-upgrade-and-tokens](checking-tickets-upgrade-and-tokens.md): Checking those, and the operators' pages, from outside
+- [checking-as-a-newcomer](checking-as-a-newcomer.md): From the package to a first post, and back from a loss, by the manual alone
 - [checking-what-reaches-a-node](checking-what-reaches-a-node.md): Checking witnesses, shared rounds and fewer proofs from outside
 - [pairs](pairs.md): Members' records through random sequences of events
 - [promises-seal-and-overload](promises-seal-and-overload.md): Checking the seal and the overload work from outside

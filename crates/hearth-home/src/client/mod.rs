@@ -50,20 +50,25 @@ impl Client {
     /// Finds the server that runs in `path`.
     pub fn find(path: &Path) -> Result<Self, Error> {
         let (folder, started, shown) = (Folder::at(path), Instant::now(), path.display());
-        if !folder.exists() {
-            return Err(Error::NotFound(format!(
-                "there is no personal server in {shown}; name its folder with --home, or start \
-                 one with `hearth dev` or `hearth home`"
-            )));
-        }
         loop {
             let contact = folder.contact().map_err(|error| {
-                Error::Unauthorized(format!("cannot read {shown}: {error}; run as its owner"))
+                let remedy = match error.kind() {
+                    io::ErrorKind::PermissionDenied => "run as its owner, as `sudo -u USER` does",
+                    _ => "name the personal server's folder with --home",
+                };
+                Error::Unauthorized(format!("cannot read {shown}: {error}; {remedy}"))
             })?;
             if let Some(contact) = contact {
                 return Ok(Self::new(folder, contact));
             }
             if started.elapsed() > START_PATIENCE {
+                // Not sooner, since a server that starts for the first time has yet to make its folder.
+                if !folder.exists() {
+                    return Err(Error::NotFound(format!(
+                        "there is no personal server in {shown}; name its folder with --home, or \
+                         start one with `hearth dev` or `hearth home`"
+                    )));
+                }
                 return Err(Error::Unavailable(match folder.is_claimed() {
                     true => format!(
                         "the personal server in {shown} is not running yet, or is of an earlier \

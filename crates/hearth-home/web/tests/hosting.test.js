@@ -4,12 +4,12 @@ import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { renameSync, writeFileSync } from "node:fs";
+import { renameSync, rmSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { eventually, HEARTH } from "./harness/dev.js";
+import { Cli, eventually, HEARTH } from "./harness/dev.js";
 import { send, signUp } from "./harness/newcomer.js";
 import { PEM } from "./harness/proxy.js";
 import { dev, open } from "./harness/scene.js";
@@ -73,6 +73,47 @@ test("a newcomer posts, and after a restore of the groups their phrase lets them
     await tab.fill("Recovery phrase", phrase);
     await tab.press("Use the phrase");
     await tab.box.waitFor();
+    await tab.sees("hello, all");
+  });
+});
+
+test("after a restore of the groups, a member who is still signed in is told what they wait for", async () => {
+  const [backup, old] = [join(dev.dir, "later-groups"), join(dev.dir, "later-old")];
+  const config = `--config=${join(folder, "node-1/config.toml")}`;
+  const owner = new Cli(join(folder, "home"));
+  /** @type {Awaited<ReturnType<typeof signUp>> | undefined} */
+  let wren;
+  let [group, did] = ["", ""];
+  rmSync(folder, { recursive: true, force: true });
+  await whileHosting(async ([, , invite]) => {
+    wren = await signUp(invite, "Wren");
+    await send(wren.tab, "hello, all");
+    await wren.tab.until("hello, all", "saved");
+    group = (await owner.run("group", "list")).groups[0].group;
+    did = (await owner.run("account", "list")).members[1].did;
+    // The seal waits for a moderator who has only a browser.
+    await owner.run("role", "create", group, "moderator", "--rank=10", "--permissions=ban");
+    await owner.run("role", "give", group, "moderator", did);
+    await operate("backup", backup, config);
+  });
+  renameSync(folder, old);
+  const key = `--host-key=${join(old, "authority/host.key")}`;
+  await operate("restore", backup, "--real", key, `--dir=${folder}`, node);
+  for (const name of ["home", "community.json"]) renameSync(join(old, name), join(folder, name));
+  await whileHosting(async () => {
+    const { tab, phrase } = wren ?? assert.fail();
+    await tab.page.reload();
+    await tab.sees("sign in again with your recovery phrase");
+    await tab.loses("Try to join");
+    await tab.go("page=data");
+    await tab.page.locator("#sign-out").dispatchEvent("click");
+    await tab.page.locator("#confirm-yes").click();
+    await tab.fill("Recovery phrase", phrase);
+    await tab.press("Use the phrase");
+    await tab.page.locator("#main").waitFor();
+    await tab.go(`group=${group}`);
+    await tab.sees("This group is sealed");
+    await operate("unseal", group, `--waive=${did}`, config);
     await tab.sees("hello, all");
   });
 });

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -43,6 +44,25 @@ fn a_server_of_an_earlier_release_is_not_said_to_have_stopped() {
     assert!(said().contains("is not running; start it"));
     lock.lock().unwrap();
     assert!(said().contains("restart it"));
+}
+
+#[test]
+fn a_folder_that_cannot_be_read_is_not_said_to_have_no_server() {
+    // Not even root can read through a link to itself.
+    let parent = tempfile::tempdir().unwrap();
+    let folder = parent.path().join("home");
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    let said = Cli::new(&folder).fails(&["whoami"]);
+    assert!(said.contains("cannot read"), "{said}");
+}
+
+#[test]
+fn a_first_server_is_given_time_to_make_its_folder() {
+    let (parent, began) = (tempfile::tempdir().unwrap(), Instant::now());
+    let said = Cli::new(&parent.path().join("home")).fails(&["whoami"]);
+    assert!(said.contains("there is no personal server"), "{said}");
+    // A slow machine can only add to this.
+    assert!(began.elapsed() >= Duration::from_secs(2));
 }
 
 #[cfg(target_os = "linux")]

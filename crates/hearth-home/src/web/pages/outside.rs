@@ -1,5 +1,6 @@
 //! A group that the member cannot see, and what became of their edits to it.
 
+use hearth_core::wire::Awaits;
 use hearth_core::{Action, GroupId, Seq, Standing};
 use maud::{Markup, html};
 
@@ -120,15 +121,30 @@ pub(super) async fn pane(
     id: GroupId,
     why: Option<Error>,
 ) -> Result<Pane, Error> {
-    let (stands, awaits_admission) = {
+    let (stands, awaits_admission, after_loss) = {
         let mut link = look.app.link.lock();
         let stands = link.seat(id, &look.me.did).and_then(|seat| seat.standing);
-        (stands, link.awaits_admission(id, &look.me.did))
+        let after_loss = link.awaits((id, look.me.did));
+        (stands, link.awaits_admission(id, &look.me.did), after_loss)
     };
     let listed = groups.iter().find(|it| it.group == id);
     let name = listed.and_then(|it| it.name.as_deref());
     let (symbol, title, about) = match &why {
         None => ("clock", "Loading…", ""),
+        Some(_) if after_loss == Some(Awaits::Seal) => (
+            "clock",
+            name.unwrap_or("A private group"),
+            "This group is sealed, since its host lost data. It opens once its owner and moderators are back, \
+             or the host's operator ends the seal.",
+        ),
+        Some(Error::Forbidden(_)) if after_loss == Some(Awaits::Vouch) => (
+            "lock",
+            name.unwrap_or("A private group"),
+            "This group's host lost data, and must make sure that this is you. Sign out under My data, and \
+             sign in again with your recovery phrase.",
+        ),
+        // This server is giving the host the word that it wants.
+        Some(_) if after_loss.is_some() => ("clock", "Loading…", ""),
         Some(Error::Forbidden(_)) => ("lock", name.unwrap_or("A private group"), standing(stands)),
         Some(Error::NotFound(_)) => (
             "alert",
@@ -146,7 +162,7 @@ pub(super) async fn pane(
             "Your server has no copy of this group, and cannot get one now.",
         ),
     };
-    let is_shut = matches!(why, Some(Error::Forbidden(_)));
+    let is_shut = matches!(why, Some(Error::Forbidden(_))) && after_loss.is_none();
     let (how, buttons) = match is_shut {
         true => ways_in(id, stands, look.last_attempt(id).await?.as_ref()),
         false => Default::default(),
