@@ -38,6 +38,8 @@ It now has a few lines for each release, and [the manual](../docs/upgrading.md) 
 - Stopped shards no longer block other groups' revisions, and a full disk keeps no retracted text.
 - When a zone is lost during a storm, clients leave its servers within about a second, where some took half a minute. An emptied node asks for its texts in a ninth of the bytes.
 - On a host that is late, a crowded group's backlog is no longer left for last.
+- After a restore, the web app tells a private group's members to sign in again, or that the group is sealed. It used to say that they were banned.
+- A command waits for a personal server that is starting for the first time, and says so if it may not read the server's folder.
 - A shard that is only slow answers `busy`, and no longer `no_majority`.
 - A write is stored or refused within five seconds, however silent the host is. `resend` queues its copy without a majority.
 - A personal server gives up an unwatched group's texts when a slow relay has brought no news of it for 26 seconds. It then discards the group's search index too.
