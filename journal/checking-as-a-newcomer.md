@@ -28,6 +28,7 @@ Every account came back each time, and each member then posted from a browser.
 | The whole folder, after that | Yes | 7 of 7 | The page's, and four that it did not give: making the folder, `seals`, `unseal`, and `unseal --waive` | The group stayed sealed for the owner's lost device. |
 
 In two more runs the groups were restored and `home` survived. Those found the first row below, and the need for `group confirm`.
+A last run, with the fixes and the rewritten page, had a moderator in a browser. One `unseal --waive` ended the seal, and both members signed in again and posted.
 
 ## Stumbles
 
@@ -53,7 +54,7 @@ These were left as they are:
 
 ## What worked as written
 
-- **Members:** trying it, attachments, roles, the join policy, channels, reports, timeouts, bans, search, audits, pairing, adding a peer, moving to one's own server as far as the import, and nginx in front of a personal server.
+- **Members:** trying it, attachments, roles, the join policy, channels, reports, timeouts, bans, search, audits, pairing, adding a peer, moving to one's own server, and nginx in front of a personal server.
 - **Operators:** growing a community to three nodes; founding a cluster with TLS; the node's unit; adding, draining and removing a node; a relay and its revocation; directives; both kinds of replacing a key; `upgrade` to the same release; both kinds of backup; `reissue` and `recover` after two disks of three were lost; `restore` from a followed backup; and the names in the tables of nodes' and relays' metrics.
 
 ## Not tried
