@@ -183,7 +183,9 @@ struct Forms {
 impl Forms {
     fn encode(&mut self, filter: &Filter, frame_bytes: usize) -> Arc<Encoded> {
         let encoded = filter.encode(&self.frame, self.cast.as_ref());
-        if !self.is_retired && self.kept_bytes < KEPT_COPIES * frame_bytes {
+        if self.is_retired {
+            self.messages = vec![(filter.clone(), encoded.clone())];
+        } else if self.kept_bytes < KEPT_COPIES * frame_bytes {
             self.kept_bytes += encoded.size_bytes();
             self.messages.push((filter.clone(), encoded.clone()));
         }
@@ -244,7 +246,7 @@ impl SharedFrame {
         self.change(Cleared::drop_bodies);
     }
 
-    /// Few will want it from now on, so it keeps no messages.
+    /// Few will want it from now on, so it keeps only the message that was last asked for.
     pub(super) fn retire(&self) {
         let forms = &mut *self.forms.lock();
         (forms.messages, forms.is_retired) = (Vec::new(), true);

@@ -61,6 +61,8 @@ struct Line<W> {
     cost: Duration,
     /// The longest that any stop has stood here, since that was last asked.
     longest_wait: Duration,
+    /// No round is shorter, since [others wait](super::yielding) for the cores.
+    least_round: Duration,
     is_closed: bool,
 }
 
@@ -86,6 +88,7 @@ impl<W: Walk> Walkers<W> {
             arrivals: 0,
             cost: Duration::ZERO,
             longest_wait: Duration::ZERO,
+            least_round: Duration::ZERO,
             is_closed: false,
         };
         let walkers = Self(Arc::new(Shared {
@@ -109,6 +112,10 @@ impl<W: Walk> Walkers<W> {
     /// The longest that news can have waited for a walk, since the last call.
     pub(super) fn take_longest_wait(&self) -> Duration {
         std::mem::take(&mut self.0.line.lock().longest_wait)
+    }
+
+    pub(super) fn set_least_round(&self, round: Duration) {
+        self.0.line.lock().least_round = round;
     }
 
     pub(super) fn stop(&self, work: W) -> Arc<Stop<W>> {
@@ -183,7 +190,8 @@ impl<W: Walk> Shared<W> {
             let cost = thread_time().saturating_sub(spent);
             let mut line = self.line.lock();
             line.cost = line.cost + cost - before;
-            let due = began + pace::round_for(line.cost / self.threads, cores);
+            let round = pace::round_for(line.cost / self.threads, cores);
+            let due = began + round.max(line.least_round);
             line.add(
                 due,
                 Turn {
@@ -255,6 +263,17 @@ mod tests {
             let seen = self.0.load(SeqCst);
             self.1.send(seen).is_ok() && seen % 2 == 1
         }
+    }
+
+    #[test]
+    fn no_round_is_shorter_than_the_least() {
+        const LEAST: Duration = Duration::from_millis(50);
+        let (walkers, (tell, seen)) = (Walkers::start(1, Cores::Shared).unwrap(), channel());
+        walkers.set_least_round(LEAST);
+        let began = Instant::now();
+        walkers.stop(Echo(1.into(), tell)).ring();
+        assert_eq!(seen.iter().take(4).count(), 4);
+        assert!(began.elapsed() >= 3 * (LEAST - EARLY));
     }
 
     #[test]

@@ -283,3 +283,16 @@ fn a_relay_keeps_a_quiet_groups_frames_and_their_texts_only_while_it_would_hear_
     buffer.trim(usize::MAX, Instant::now() + KEEP_QUIET);
     assert_eq!((buffer.size_bytes(), buffer.bodies.len()), (0, 0));
 }
+
+#[test]
+fn late_readers_of_an_old_frame_share_one_message_until_a_body_leaves_it() {
+    let (mut buffer, log) = (Buffer::new(0, true, None), [post(), post(), retraction(1)]);
+    buffer.keeping.is_relay = true;
+    buffer.keeping.unbroken_since = Some(Instant::now());
+    push(&mut buffer, &log, 1..=2).unwrap();
+    buffer.trim(usize::MAX, Instant::now() + 2 * KEEP_AT_MOST);
+    let (frame, filter) = (buffer.after(0).unwrap(), Filter::new(None, true, true));
+    assert!(Arc::ptr_eq(&frame.form(&filter), &frame.form(&filter)));
+    push(&mut buffer, &log, 3..=3).unwrap();
+    assert_eq!(bodies_after(&buffer, 0), [2]);
+}
