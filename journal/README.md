@@ -79,6 +79,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [client-failover](client-failover.md): When a client leaves its server
 - [late-host](late-host.md): Staying put while the whole host is late
+- [full-relays](full-relays.md): Texts, dials and packets behind a relay that has too few cores
 - [dialling](dialling.md): One way to dial
 - [silent-machines](silent-machines.md): Leaving a silent machine sooner
 - [lost-zone](lost-zone.md): Leaving a lost zone

@@ -185,7 +185,7 @@ They also read 5c8a70fd, which has a stale view give up its texts in two more ca
   A node says `#cutOff` only if all its shards lack a leader, and a relay says it only to a client that has a seat at a node. `texts_outlast_an_outage_a_dead_line_and_time_offline` asks no question, so it cannot see this.
   A new test then showed it, and the client now takes `#unserved` as a report of that group's outage. Nobody has reviewed that fix.
 - **A view that is one confirmed entry behind when an outage begins also loses all its texts.** That is deliberate and documented, since the entry may be a retraction.
-- **[The argument that no system can do better](bugs/starved-relay-keeps-text-alive.md#what-is-left) holds for a client that hears nothing from any server.** It does not cover a view that knows itself to be behind and then meets silence, which keeps its texts by choice.
+- **[The argument that no system can do better](bugs/starved-relay-keeps-text-alive.md#what-the-second-fix-left) holds for a client that hears nothing from any server.** It does not cover a view that knows itself to be behind and then meets silence, which keeps its texts by choice.
   Nor does it cover the words that a search index keeps, or a starved relay beside a server that would answer.
 
 ## The load tool's own tests follow its types
@@ -291,3 +291,10 @@ A reviewer who wrote none of them read these, and ran nothing.
 - `a_report_follows_the_only_moderator_here_who_has_moved_out` and the added test of seals are as strict as what they replace, and `reporting.test.js` is stricter.
 - The retry in `mirror.rs` is slightly looser: a relay that forwards the first call, and answers later ones itself, would pass.
 - `polls.rs` counts frames more strictly, but no longer requires that one poll is enough.
+
+## Texts behind a frozen server
+
+| Change | Looser? |
+|---|---|
+| `texts_outlast_an_outage_a_dead_line_and_time_offline` stood for a dead line with `Frozen` servers, whose machines accept connections. It now uses `OutOfReach`, which accepts none. The rule for frozen servers was [reversed](bugs/starved-relay-keeps-text-alive.md#the-third-fix), and `servers_too_starved_to_speak_keep_no_text_alive` demands the opposite of the old case. | It no longer demands that texts outlast a frozen server. |
+| The client's mock world sends `#cutOff` after a poll that it cannot confirm, as servers now do. `an_outage_is_reported_to_a_client_that_only_polls` checks that of a real node and relay. | No |

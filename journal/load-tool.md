@@ -103,7 +103,7 @@ A reviewer who had written none of them read each change, and ran nothing. No ch
 | Readers' notices ten times a second (d904fc97) | Sound. They carry their own times, and workers with personal servers keep 4 ms. |
 | Cores for timed readers (65af7295) | Sound. Nothing tells a relay who is timed. All readers arrive at random times and ride in the same parties, so a timed one is no likelier to be among a feed's first eight, who do not ride. |
 | The crowd's probes (f6dea9c5, 348e912c) | Sound, within the limits below. A probe names only what was read from the socket a whole delay before, and then waits its own delay. So a relay's lateness still shows in it. The report's row for the crowd's lag is computed as before. |
-| `erase_ms` ends when a view gives up its texts (696dd81e) | True of the view. The event comes in the step that drops the texts, and a real server then erases them from its stored view. **It is not true of a search index,** which [keeps the words](bugs/starved-relay-keeps-text-alive.md#what-is-left). A run also no longer shows by this metric how late the retraction itself came. |
+| `erase_ms` ends when a view gives up its texts (696dd81e) | True of the view. The event comes in the step that drops the texts, and a real server then erases them from its stored view. **It is not true of a search index,** which [keeps the words](bugs/starved-relay-keeps-text-alive.md#what-the-second-fix-left). A run also no longer shows by this metric how late the retraction itself came. |
 | A fleet's kept history, the 90th percentile, and no older hosts (8c949a9f, 1006f7bf, 74ce19d9) | Sound. The branch that went was for hosts that the tool never ran. |
 
 ### What the crowd's figures now mean

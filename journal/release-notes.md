@@ -33,6 +33,7 @@ It now has a few lines for each release, and [the manual](../docs/upgrading.md) 
 - `go-on` covers no node that starts while it runs, and ends a wait for an emptied node even if the rebooted one has missed the shard's last move. A node that has missed a group's founding serves that group even while the catalog has no majority.
 - A post that a carrier has delivered no longer stays pending because one receipt came too early, and a carrier whose quota is full no longer stalls for minutes.
 - `getBodies` never calls a current version `replaced`, at a relay or at a node that lags.
+- A relay that is too slow to speak or to greet no longer keeps a retracted text on an unwatched personal server. Clients dial slow relays less, and a full relay sends to its crowds in fewer packets.
 - A hung disk of texts or attachments no longer stops its node's log, or erasure on its other disk. Files that an `uncached` revision drops are erased on every replica.
 - A feed that has fallen behind on long posts catches up, where it used to read each text up to sixty times.
 - Stopped shards no longer block other groups' revisions, and a full disk keeps no retracted text.

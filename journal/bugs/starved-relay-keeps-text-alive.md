@@ -2,7 +2,7 @@
 
 - **Found by:** [`starved-relays.toml`](../late-host.md#what-is-left-a-relay-that-is-itself-starved).
 - **Cause:** A view gave up its bodies only after it was told `#late`. A starved relay seldom got to say that. Each move to another relay also began the count anew.
-- **Partial fix:** A view that nobody watches gives up its bodies after 26 s without a confirmed head, across all connections, unless its server is silent or reports an outage.
+- **First fix:** A view that nobody watches gives up its bodies after 26 s without a confirmed head, across all connections, unless its server is silent or reports an outage.
 - **Tests:** `servers_that_talk_and_hold_a_retraction_back_without_a_word_keep_no_text_alive`, and `texts_outlast_an_outage_a_dead_line_and_time_offline` for the other side.
 - **The load tool** now counts such a view as having erased the text, from the moment that it gives up its bodies until it is fresh again.
 
@@ -50,7 +50,7 @@ An exemption must not hold where the client knows better. Two did, and each coul
 
 Both tests failed without the fix. It would probably have changed none of the samples above, and the workload was not run with it.
 
-## What is left
+## What the second fix left
 
 **The workload can still miss its check, and no client can keep that limit and also read offline.** Take two pasts. In one, a relay is starved for a minute while the host saves a retraction. In the other, the line is dead or the host has no majority for that minute, and nothing is retracted.
 The client gets the same bytes in both: no greeting, or silence, or `unconfirmed`. It must erase in the first and keep in the second. The host's signature on an outage would not help, since a dead host signs nothing.
@@ -65,3 +65,24 @@ Hearth keeps the texts and marks the view stale, and [the guarantees](../../docs
 **A search index does not give up its words with the view's texts.** It erases a post only when the retraction arrives. This was read from the code, and the load tool's servers have no index. It has [since been fixed](index-kept-doubted-words.md).
 
 A relay that falsely reports an outage is left for another, as before. The text stays until that move has worked, and the view is marked stale.
+
+## The third fix
+
+That argument was wrong in one place: the client need not go by the server's bytes alone. A starved relay's kernel still accepts a connection, and a dead line does not. And the burden of proof was the wrong way round, since silence and a failed poll each passed for an outage.
+
+**Time now counts unless there is evidence of being offline, or of an outage.**
+
+| Before | Now |
+|---|---|
+| A silence counted for its first 10 s. | The client knocks after 8 s, and the silence counts for as long as knocks are accepted. |
+| A wait for a greeting did not count. | It counts from a second after the connection was accepted. A hotel's portal fails sooner. |
+| `unconfirmed`, `Unavailable`, or the client's own timeout while it was dialling, set the count back. | Only `#cutOff`, `#unserved` and a definite refusal do. A server now sends the first two with its answer to a poll. |
+| `#late` had a rule of its own, of 20.5 to 25.5 s. | It is gone. |
+
+The three tests named `servers_too_starved_to_...` failed without it, and so did `an_outage_is_reported_to_a_client_that_only_polls`. [Full relays](../full-relays.md) has the runs.
+
+**It costs the texts of unwatched groups in some real outages:** when every server is frozen, when a proxy or relay holds connections for a host that is gone, or when one shard has halted while its nodes hear each other. They come back with the first look after the outage.
+
+## What is left
+
+A client that reaches no machine keeps its texts, and so does one whose server says that it is cut off. A relay whose network drops every new connection looks like the first. A view that somebody is looking at keeps its texts too, and is marked stale.

@@ -145,6 +145,12 @@ impl Client {
         let session = &mut self.session;
         session.link.reached(session.now_ms, socket);
         (session.outbox).dialling(session.now_ms, session.link.is_reaching());
+        if !self.is_connected() {
+            // From now on, stale views count their time without news.
+            for group in Vec::from_iter(self.followers.keys().copied()) {
+                self.with_follower(group, |_, _| {});
+            }
+        }
     }
 
     /// When a wait for a reply that began at `since_ms` ends in [silence](crate::silence), unless
@@ -368,14 +374,13 @@ impl Client {
 
     fn dispatch(&mut self, message: ServerMessage, bytes: usize) -> Result<(), Invalid> {
         if let ServerMessage::Unserved(Unserved { group }) = &message
-            && self
-                .followers
-                .get(group)
-                .is_some_and(|it| it.is_unwatched(&self.session) && it.noted.1 == Owed::Nothing)
-            && self.owed() < Owed::Watch
-            && self.pending() == 0
+            && let Some(follower) = self.followers.get_mut(group)
         {
-            return Ok(());
+            follower.hear_of_outage(&self.session);
+            let is_idle = follower.is_unwatched(&self.session) && follower.noted.1 == Owed::Nothing;
+            if is_idle && self.owed() < Owed::Watch && self.pending() == 0 {
+                return Ok(());
+            }
         }
         let session = &mut self.session;
         match message {
@@ -438,9 +443,6 @@ impl Client {
                     upload: session.uplink.upload(session.now_ms),
                 };
                 (session.link).unserved(session.now_ms, excuse, &mut session.rng);
-                if let Some(follower) = self.followers.get_mut(&unserved.group) {
-                    follower.hear_of_outage(session);
-                }
             }
             ServerMessage::Late(_) => {
                 session.link.late(session.now_ms);

@@ -107,7 +107,7 @@ impl Client {
 
     /// Drops the connection until [`Client::connect`]. Nothing else is forgotten.
     pub fn disconnect(&mut self) {
-        self.session.link.stop();
+        self.session.link.stop(self.session.now_ms);
         self.switch(None);
     }
 

@@ -130,7 +130,6 @@ impl Client {
         for group in &answer.unconfirmed {
             if let Some(it) = self.followers.get_mut(group) {
                 it.forget_poll();
-                it.hear_of_outage(session);
             }
         }
         let is_checked = (self.followers.values()).any(|it| it.checks_poll(answer.token));

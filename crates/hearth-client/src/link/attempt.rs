@@ -8,7 +8,7 @@ use hearth_core::wire::Lagging;
 
 use super::Socket;
 
-/// How long an attempt may take: before it has reached its server, after, and if patient.
+/// How long an attempt may take: before it has reached its server, after, and if patient or late.
 const ATTEMPT_MS: [u64; 3] = [10_000, 25_000, 55_000];
 /// A server is reached promptly within this long, beyond two round trips.
 const PROMPT_MS: u64 = 150;
@@ -30,6 +30,8 @@ pub(super) struct Attempt {
     pub(super) reached_ms: Option<u64>,
     /// Whether nobody waited for it when it began, so that the server may put it off.
     pub(super) is_patient: bool,
+    /// Whether other servers had already been [slow](super::slowness) to greet when it began.
+    pub(super) is_late: bool,
     /// By when it must reach its server, if the client could do without it.
     prompt_ms: Option<u64>,
     /// Whether its socket was closed for that reason.
@@ -48,6 +50,7 @@ impl Attempt {
             began_ms: now_ms,
             reached_ms: None,
             is_patient,
+            is_late: false,
             prompt_ms: None,
             is_given_up: false,
             to_outdo: None,
@@ -69,7 +72,8 @@ impl Attempt {
     /// When it has failed.
     #[expect(clippy::indexing_slicing, reason = "there are three stages")]
     pub(super) fn ends_ms(&self) -> u64 {
-        let stage = usize::from(self.has_reached()) * (1 + usize::from(self.is_patient));
+        let may_wait = self.is_patient || self.is_late;
+        let stage = usize::from(self.has_reached()) * (1 + usize::from(may_wait));
         let prompt_ms = self.prompt_ms.map_or(0, |at_ms| at_ms - self.began_ms);
         self.began_ms
             + match self.is_given_up {

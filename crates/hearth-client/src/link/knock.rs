@@ -28,9 +28,9 @@ impl Knocks {
         (self.last_ms, self.open) = (now_ms, Some((socket, now_ms + prompt_ms(round_trip_ms))));
     }
 
-    /// The machine has shown itself.
-    pub(super) fn end(&mut self) {
-        self.open = None;
+    /// The machine has shown itself. Gives the time of the knock that waited for that.
+    pub(super) fn end(&mut self) -> Option<u64> {
+        self.open.take().map(|_| self.last_ms)
     }
 
     /// The socket that is still worth keeping open.

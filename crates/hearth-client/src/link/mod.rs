@@ -14,6 +14,7 @@
 //! A busy machine still accepts a connection, and a dead one does not. So an attempt that has
 //! *reached* its server is given much longer than one that has not. A lost zone leaves up to half of
 //! the servers out of reach, so that many are [swept](Link::hedge_ms) quickly, however troubled the client is.
+//! Only machines that have proved [slow](slowness) put that off.
 //!
 //! A server may also *advise* another. The link dials that one alone, and moves if it says hello.
 //! It does the same when the server says that it [cannot serve](escape) some group. If a relay
@@ -25,7 +26,9 @@ mod current;
 mod escape;
 mod knock;
 mod pool;
+mod reach;
 mod scouting;
+mod slowness;
 
 use std::collections::VecDeque;
 
@@ -39,7 +42,9 @@ use self::current::{Current, crowding_ms};
 use self::escape::Escape;
 pub(crate) use self::escape::Excuse;
 use self::pool::Pool;
+use self::reach::Reach;
 use self::scouting::Scouting;
+use self::slowness::Slowness;
 use crate::count;
 
 /// How long an attempt to connect runs alone before the next server is tried beside it. It doubles
@@ -110,6 +115,8 @@ pub(crate) struct Link {
     next_advice_ms: u64,
     escape: Escape,
     pool: Pool,
+    reach: Reach,
+    slowness: Slowness,
     /// Present while there is reason to look for another server.
     scouting: Option<Scouting>,
     next_server: usize,
@@ -155,6 +162,8 @@ impl Link {
             next_advice_ms: 0,
             escape: Escape::default(),
             pool: Pool::default(),
+            reach: Reach::default(),
+            slowness: Slowness::default(),
             scouting: None,
             next_server: first_server.unwrap_or(drawn),
             stride: first_server.map_or_else(|| draw_stride(servers, rng), |_| 1),
@@ -191,6 +200,7 @@ impl Link {
         (self.outputs).retain(|output| !matches!(output, Output::Dial { .. }));
         self.drop_attempts();
         self.drop_advice();
+        self.end_check();
         (self.servers, self.next_server) = (servers, rng.random_range(0..servers));
         (self.stride, self.pool) = (draw_stride(servers, rng), Pool::default());
         if let Some(current) = &mut self.current {
@@ -349,7 +359,9 @@ impl Link {
         }
     }
 
-    pub(crate) fn stop(&mut self) {
+    pub(crate) fn stop(&mut self, now_ms: u64) {
+        self.count_reach(now_ms);
+        self.end_check();
         self.drop_attempts();
         self.drop_advice();
         if let Some(Current { socket, server, .. }) = self.current.take() {
@@ -373,7 +385,7 @@ impl Link {
 
     /// Whether this socket is only to find out if its server's machine is there.
     pub(crate) fn is_knock(&self, socket: Socket) -> bool {
-        self.knock == Some(socket)
+        [self.knock, self.reach.knock].contains(&Some(socket))
     }
 
     /// Whether an attempt is open that has reached its server.
@@ -399,8 +411,9 @@ impl Link {
 
     /// A server's machine has accepted an attempt's connection.
     pub(crate) fn reached(&mut self, now_ms: u64, socket: Socket) {
-        if self.is_knock(socket) {
-            self.current.iter_mut().for_each(|it| it.knocks.end());
+        self.note_sign(now_ms);
+        if self.knock == Some(socket) {
+            self.end_knock(now_ms);
         }
         if let Some(scouting) = self.scouting_by(socket) {
             scouting.reached(now_ms);
@@ -417,10 +430,19 @@ impl Link {
                 true => HEDGE_AFTER_TROUBLE.ms(self.budget.doublings()),
                 false => 0,
             };
-            let hedge_ms =
-                hedge.ms(doublings).max(least_ms) + crowding_ms(now_ms - attempt.began_ms);
+            let reach_ms = now_ms - attempt.began_ms;
+            self.slowness.note_reach(now_ms, reach_ms);
+            let least_ms = least_ms.max(self.slowness.note_accepted(attempt.began_ms));
+            let hedge_ms = hedge.ms(doublings).max(least_ms) + crowding_ms(reach_ms);
             self.next_dial_ms = (self.next_dial_ms).max(attempt.began_ms + hedge_ms);
             self.give_up(|other| !other.has_reached());
+        }
+    }
+
+    /// The machine in use has shown itself.
+    fn end_knock(&mut self, now_ms: u64) {
+        if let Some(began_ms) = self.current.as_mut().and_then(|it| it.knocks.end()) {
+            self.slowness.note_reach(now_ms, now_ms - began_ms);
         }
     }
 
@@ -443,6 +465,7 @@ impl Link {
     /// Takes up an attempt that has said hello, unless the server in use has recovered. Returns
     /// the server that is now in use.
     pub(crate) fn greeted(&mut self, now_ms: u64, socket: Socket) -> Option<usize> {
+        self.note_sign(now_ms);
         let advised = self.advised.take_if(|it| it.socket == socket);
         let was_advised = advised.is_some();
         let attempt = advised.or_else(|| {
@@ -484,14 +507,20 @@ impl Link {
 
     /// Forgets a socket. Returns whether that leaves the client without a connection.
     pub(crate) fn closed(&mut self, now_ms: u64, socket: Socket, rng: &mut SmallRng) -> bool {
+        self.count_reach(now_ms);
         if self.seeks_another(socket) {
             self.drop_advice();
             return false;
         }
-        let mut is_open = true;
+        let (mut is_open, mut was_only_slow) = (true, false);
         if let Some(place) = self.attempts.iter().position(|it| it.socket == socket) {
-            is_open = !self.attempts.remove(place).is_given_up;
+            let attempt = self.attempts.remove(place);
+            is_open = !attempt.is_given_up;
             count!("dials_wasted.failed", is_open.into());
+            was_only_slow = attempt.has_reached() && attempt.ends_ms() <= now_ms;
+            if !was_only_slow && !self.is_reaching() {
+                self.slowness.end_wait();
+            }
         } else if let Some(old) = self.current.take_if(|it| it.socket == socket) {
             count!("connections_ended.lost");
             old.count_if_brief(now_ms);
@@ -515,6 +544,10 @@ impl Link {
         let is_slow = self.hopeful_attempts().any(Attempt::has_reached)
             && self.candidate().is_none_or(|it| self.tried.contains(&it));
         self.next_dial_ms = match is_slow {
+            // The next would only stand behind those that are still open.
+            _ if was_only_slow && self.hopeful_attempts().any(Attempt::has_reached) => {
+                self.next_dial_ms
+            }
             true => self
                 .next_dial_ms
                 .max(now_ms + HEDGE_REACHED.ms(self.failures - 1)),
@@ -525,6 +558,8 @@ impl Link {
 
     /// The server in use sent some bytes.
     pub(crate) fn heard(&mut self, now_ms: u64) {
+        self.note_sign(now_ms);
+        self.end_knock(now_ms);
         self.current.iter_mut().for_each(|it| it.heard(now_ms));
     }
 
@@ -633,7 +668,11 @@ impl Link {
         while let Some(late) = self.attempts.iter().find(|it| it.ends_ms() <= now_ms) {
             self.closed(now_ms, late.socket, rng);
         }
-        if is_awaited && !was_awaited && self.attempts.iter().any(|it| it.is_patient) {
+        if is_awaited
+            && !was_awaited
+            && self.attempts.iter().any(|it| it.is_patient)
+            && !self.hopeful_attempts().any(Attempt::has_reached)
+        {
             self.next_dial_ms = now_ms;
         }
         if self.dial_ms() <= now_ms
@@ -646,6 +685,7 @@ impl Link {
             if let Some((round_trip_ms, since_ms)) = self.standby() {
                 attempt.rival(round_trip_ms, now_ms - since_ms);
             }
+            attempt.is_late = self.slowness.are_greetings_late(now_ms);
             self.attempts.push(attempt);
             if self.tried.contains(&server) {
                 self.tried.clear();
@@ -657,7 +697,8 @@ impl Link {
                 false => server + self.stride,
             };
             self.unreached = self.unreached.saturating_add(1);
-            self.next_dial_ms = now_ms + self.hedge_ms();
+            let reach_ms = self.slowness.reach_ms(now_ms);
+            self.next_dial_ms = now_ms + self.hedge_ms().max(reach_ms + reach_ms / 2);
         }
     }
 
@@ -673,6 +714,7 @@ impl Link {
             count!("knocks");
             let socket = self.dial(now_ms, server).socket;
             self.knock = Some(socket);
+            let round_trip_ms = round_trip_ms.max(self.slowness.reach_ms(now_ms));
             (self.current.iter_mut()).for_each(|it| it.knocks.begin(now_ms, socket, round_trip_ms));
         }
     }
@@ -815,6 +857,7 @@ impl Link {
 
     fn drop_attempts(&mut self) {
         self.tried.clear();
+        self.slowness.end_wait();
         let open = self.attempts.drain(..).filter(|it| !it.is_given_up);
         let sockets = open.map(|attempt| attempt.socket);
         self.outputs

@@ -78,6 +78,48 @@ fn servers_that_are_busy_or_slow_are_not_left() {
 }
 
 #[test]
+fn machines_that_are_slow_to_accept_a_connection_are_not_taken_for_gone_again_and_again() {
+    let mut world = World::online();
+    world.reach_ms = 1_000;
+    for _ in 0..40 {
+        world.post("ann", "hello");
+        world.health = [Health::Frozen; 3];
+        world.run(1_500);
+        world.health = [Health::Up; 3];
+        world.run(1_500);
+    }
+    assert!(world.dials < 10, "{}", world.dials);
+}
+
+#[test]
+fn eight_relays_that_are_slow_to_greet_are_dialled_ever_less_often_and_are_waited_for() {
+    let mut client = Client::new(8, config());
+    client.hold_uncached();
+    client.connect();
+    let (mut open, mut dials, mut longest_ms) = (Vec::new(), 0, 0);
+    for now_ms in (0..120_000).step_by(10) {
+        client.set_time(now_ms);
+        for &(socket, began_ms) in &open {
+            longest_ms = longest_ms.max(now_ms - began_ms);
+            if now_ms == began_ms + 600 {
+                client.reached(socket);
+            }
+        }
+        while let Some(output) = client.poll_output(true) {
+            match output {
+                Output::Dial { socket, .. } => {
+                    open.push((socket, now_ms));
+                    dials += 1;
+                }
+                Output::Close { socket } => open.retain(|it| it.0 != socket),
+                Output::Send { .. } => {}
+            }
+        }
+    }
+    assert!(dials < 16 && longest_ms > 40_000, "{dials}, {longest_ms}");
+}
+
+#[test]
 fn a_reader_stays_while_the_whole_host_is_late() {
     // Servers say so on the connection, or else only in their greetings.
     for (health, most_dials) in [(Health::Late, 5), (Health::Up, 6)] {

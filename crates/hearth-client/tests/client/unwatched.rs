@@ -231,8 +231,56 @@ fn a_server_that_has_confirmed_news_cannot_plead_an_outage_for_keeping_it_back()
 }
 
 #[test]
+fn servers_too_starved_to_speak_keep_no_text_alive() {
+    for after_ms in (0..8_000).step_by(500) {
+        let mut world = holding_a_text();
+        world.run(after_ms);
+        world.health = [Health::Frozen; 3];
+        world.run(27_000);
+        assert!(!has_text(&world), "{after_ms}");
+    }
+}
+
+#[test]
+fn servers_too_starved_to_greet_keep_no_text_alive() {
+    let mut world = holding_a_text();
+    world.client.disconnect();
+    world.run(60_000);
+    world.health = [Health::Frozen; 3];
+    world.client.connect();
+    world.run(10_000);
+    assert!(has_text(&world));
+    world.run(18_000);
+    assert!(!has_text(&world));
+}
+
+#[test]
+fn servers_too_starved_to_say_why_they_confirm_nothing_keep_no_text_alive() {
+    let mut world = holding_a_text();
+    world.health = [Health::Late; 3];
+    world.meddler = Box::new(|it| !matches!(it, ServerMessage::Late(_)));
+    world.run(27_000);
+    assert!(!has_text(&world));
+}
+
+/// So does a hotel's network, until its terms are accepted.
+#[test]
+fn texts_outlast_machines_that_accept_a_connection_and_are_no_servers() {
+    let mut world = holding_a_text();
+    world.client.disconnect();
+    world.delay_ms = 300;
+    world.meddler = Box::new(|it| {
+        *it = ServerMessage::Error(ProblemCode::Unavailable.because("this is no server"));
+        true
+    });
+    world.client.connect();
+    world.run(3_600_000);
+    assert!(has_text(&world) && world.dials > 1_000);
+}
+
+#[test]
 fn texts_outlast_an_outage_a_dead_line_and_time_offline() {
-    for health in [Health::CutOff, Health::Frozen, Health::Dead] {
+    for health in [Health::CutOff, Health::OutOfReach, Health::Dead] {
         let mut world = holding_a_text();
         world.health = [health; 3];
         world.run(600_000);

@@ -19,6 +19,8 @@ pub(crate) enum Health {
     Dead,
     /// Keeps its connections and takes new ones, but says nothing.
     Frozen,
+    /// Keeps its connections, and nothing reaches it.
+    OutOfReach,
     /// Talks, but has no majority.
     CutOff,
     /// Refuses edits as overload.
@@ -72,6 +74,10 @@ pub(crate) struct World {
     pub(crate) held_back: Option<Vec<(Socket, Vec<u8>)>>,
     /// How long a message takes to reach the client.
     pub(crate) delay_ms: u64,
+    /// How long a server's machine takes to accept a connection.
+    pub(crate) reach_ms: u64,
+    /// The dials and knocks that it has yet to accept, each with its time.
+    reaching: VecDeque<(u64, Socket)>,
     /// What the client's uplink carries in a second. Its buffers have no bound.
     pub(crate) uplink_bytes_s: Option<u64>,
     /// When it has carried all that it was given, in microseconds.
@@ -139,6 +145,8 @@ impl World {
             credit: 1000,
             held_back: None,
             delay_ms: 1,
+            reach_ms: 0,
+            reaching: VecDeque::new(),
             uplink_bytes_s: None,
             uplink_free_us: 0,
             swamped: false,
@@ -318,6 +326,7 @@ impl World {
         let due = [
             arrival_ms,
             upward_ms,
+            self.reaching.front().map(|(at_ms, _)| *at_ms),
             self.client.deadline_ms(),
             Some(limit_ms),
         ];
@@ -344,13 +353,22 @@ impl World {
         self.exchange();
     }
 
+    fn accept(&mut self, socket: Socket, server: usize) {
+        match self.health[server] {
+            Health::Dead | Health::OutOfReach => {}
+            _ if self.reach_ms == 0 => self.client.reached(socket),
+            _ => (self.reaching).push_back((self.now_ms + self.reach_ms, socket)),
+        }
+    }
+
     fn exchange(&mut self) {
+        while let Some((_, socket)) = self.reaching.pop_front_if(|it| it.0 <= self.now_ms) {
+            self.client.reached(socket);
+        }
         while let Some(output) = self.client.poll_output(true) {
             match output {
                 Output::Dial { socket, server } if self.client.is_knock(socket) => {
-                    if self.health[server] != Health::Dead {
-                        self.client.reached(socket);
-                    }
+                    self.accept(socket, server)
                 }
                 Output::Dial { socket, server } => {
                     let server = if self.is_balanced {
@@ -371,12 +389,13 @@ impl World {
                     };
                     self.lines.insert(socket, line);
                     self.dials += 1;
-                    if self.health[server] != Health::Dead {
-                        self.client.reached(socket);
-                    }
+                    self.accept(socket, server);
                 }
                 Output::Send { socket, message } => self.carry(socket, message),
-                Output::Close { socket } => drop(self.lines.remove(&socket)),
+                Output::Close { socket } => {
+                    self.lines.remove(&socket);
+                    self.reaching.retain(|it| it.1 != socket);
+                }
             }
         }
         for (socket, mut line) in std::mem::take(&mut self.lines) {
@@ -385,7 +404,7 @@ impl World {
                     self.client.closed(socket, "the server is dead".into());
                     continue;
                 }
-                Health::Frozen => {}
+                Health::Frozen | Health::OutOfReach => {}
                 _ if self.puts_off && self.client.is_patient(socket) => {}
                 health => {
                     let at_ms = self.now_ms + self.delay_ms;
@@ -528,6 +547,8 @@ impl World {
                         summaries: summaries.filter(|_| confirms).collect(),
                         proof: host.prove_head(poll.nonce.filter(|_| confirms && head.is_some())),
                     }));
+                    let word = ServerMessage::CutOff(Beat { token: 0 });
+                    said.extend((health == Health::CutOff && followed.is_some()).then_some(word));
                 }
                 ClientMessage::Call(_) if health == Health::Crowded => line.queued.push(message),
                 ClientMessage::Renew(Renew { nonce }) => {

@@ -7,7 +7,8 @@
 
 use std::time::{Duration, Instant};
 
-use hearth_core::wire::{Beat, ServerMessage};
+use hearth_core::GroupId;
+use hearth_core::wire::{Beat, ServerMessage, Unserved};
 
 use super::Session;
 
@@ -50,6 +51,23 @@ impl Lateness {
 }
 
 impl Session {
+    /// A poll has left these groups unconfirmed. Says so if an outage is the cause, since a client that is not told
+    /// gives up their bodies. A server asks by its pings and probes.
+    pub(super) fn report_outage(&mut self, unconfirmed: &[GroupId]) {
+        let source = &self.caller.reads.source;
+        if unconfirmed.is_empty() || self.caller.is_vouched() {
+            return;
+        }
+        if source.is_cut_off() {
+            self.say(ServerMessage::CutOff(Beat { token: 0 }));
+        } else if source.may_have_unserved() {
+            let unserved = unconfirmed.iter().filter(|it| source.is_unserved(it));
+            for group in Vec::from_iter(unserved.copied()) {
+                self.say(ServerMessage::Unserved(Unserved { group }));
+            }
+        }
+    }
+
     /// The client has shown that it is waiting. Says `#late` if this connection's heads are overdue, or a crowd's.
     pub(super) fn excuse_lateness(&mut self) {
         let (now, source) = (Instant::now(), &self.caller.reads.source);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hearth_core::wire::{Beat, ClientMessage, ServerMessage};
+use hearth_core::wire::{Beat, ClientMessage, Poll, ServerMessage};
 use tokio::time::sleep;
 
 use crate::feeds::founded;
@@ -131,4 +131,37 @@ async fn a_node_that_is_cut_off_does_not_blame_the_host() {
     })
     .await;
     assert!(!reader.is_told_late().await);
+}
+
+/// A client that is not told gives up its texts.
+#[tokio::test]
+async fn an_outage_is_reported_to_a_client_that_only_polls() {
+    let (mut cluster, _, _, group) = founded(3).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut readers = Vec::new();
+    for address in [cluster.address(1), relay.address()] {
+        let mut reader = Reader::start(address, after(group, 0)).await;
+        reader.head().await;
+        readers.push(reader.client);
+    }
+    (2..=3).for_each(|node| cluster.kill(node));
+    for mut client in readers {
+        eventually("it says that it is cut off", async || {
+            let poll = Poll {
+                token: 1,
+                summaries: Vec::new(),
+                awake: None,
+                nonce: None,
+            };
+            client.send(ClientMessage::Poll(poll)).await;
+            loop {
+                match client.receive().await.unwrap() {
+                    ServerMessage::CutOff(_) => return Some(()),
+                    ServerMessage::Heads(_) => return None,
+                    _ => {}
+                }
+            }
+        })
+        .await;
+    }
 }
