@@ -187,6 +187,8 @@ impl Reader {
             }
             ServerMessage::Head(head) => self.heads.push(head),
             ServerMessage::Ended(ended) => self.ended = Some(ended.problem),
+            // A node says the first on a busy machine, and the second after a poll that met an election.
+            ServerMessage::Slow(_) | ServerMessage::CutOff(_) => {}
             other => panic!("unexpected: {other:?}"),
         }
     }
