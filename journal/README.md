@@ -122,7 +122,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [twins](twins.md): An edit that returns beside its copy
 - [lost-waits](lost-waits.md): Waiting for lost edits
 - [seal](seal.md): Sealing a group after a loss
-- [vouching](vouching.md): Who reads a private group after a loss
+- [vouching](vouching.md): Who reads and writes after a loss
 - [checking-vouches-and-search](checking-vouches-and-search.md): An outside trial of vouching, relays' passes, search and backups
 - [refill](refill.md): Getting texts back after a disaster
 - [lasting-orders](lasting-orders.md): Purges and suspensions that outlast a disaster

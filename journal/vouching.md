@@ -1,4 +1,4 @@
-# Who reads a private group after a loss
+# Who reads and writes after a loss
 
 Two leaks were open after a disaster. A member whose ban was lost saw who posted when until the ban was back. And a stolen device whose revocation was lost read everything, for as long as its member stayed away.
 [The first](bugs/lost-ban-still-reads.md) ends with the seal. The second cannot, since a seal that waited for every member [would never end](bugs/absent-members-revocation.md). This page is about the second. The options were compared by reading, and only the last was built.
@@ -28,24 +28,48 @@ A relay learns each member's trusted devices with its list of members, and from 
 - A refused personal server erases its view, and fetches it again when it is let in. It asks again after 2 s at first and after 60 s at most, or when its member looks.
 - After a loss, a check of access reads up to three more rows. A host that has lost nothing reads none.
 
+## Writing
+
+Until version 7 was finished, the record only judged readers, so a stolen device could still post in a private group, and a moderator's could [invite the thief](bugs/stolen-device-writes-after-a-loss.md).
+Now the rules hold back a new edit of a device that is not trusted, if that edit would be saved. It gets a retry and never a verdict, so nothing is dropped, and an audit need not know of it.
+
+| Where to hold it | For | Against |
+|---|---|---|
+| At the gate | No change to a command | A gate's node need not have the group. It would read a replica that may lag, and could not tell an edit that has a verdict, or one that would be rejected. |
+| In the rules, in every new epoch | No new input | A shard that a recovery spared has lost nothing, and its members would be silenced while they can still read. |
+| **In the rules, with the catalog's `whole_since` in each command** | Readers and writers go by one test. | Four bytes in each command |
+
+A first draft held only private groups. But a stolen moderator's device could then give the thief a role in a public group, and with it a private channel. The seal asks for a moderator's root key anyway, so powers are held everywhere.
+Working it out also showed that a stolen device could leave an open group and join again, which trusted all of its member's devices. Only a first join does that now.
+
 ## What is left
 
-| Gap | What would end it |
+Take two pasts. In one, a member's laptop revoked their stolen phone, the host lost that, and the laptop is away. In the other nothing was stolen, and the laptop is away too.
+The host, the phone and every server that can be asked hold the same bytes in both. So each request of the phone's gets one answer in both, until the root key speaks. No rule can avoid that choice, and this is how each was made.
+
+| The phone asks to | Answer | What the other answer would break |
+|---|---|---|
+| Retract, abandon or revoke | Yes | The fourth promise: an owner can always retract. |
+| Bring back an edit with its proof | Yes | The first promise: what was saved is never lost. |
+| Ban, remove, hide, leave or tighten a setting | Yes, once the seal no longer doubts it | It may be a lost closing with no proof. While that waits, someone reads who was shut out. A false one shows nobody anything, and the audit log lists it. |
+| Post, revise, react or set a name in public | Yes | Every member of every public group would be silent until they found their phrase, and for good if they have lost it. A false post shows nobody anything, and its member can retract it. |
+| Read anything private, add to it, or use any other power | No | |
+
+To refute a row, give a rule that answers the two pasts differently, or show that the other answer breaks nothing.
+
+These gaps are of another kind. Each needs a third server of the member's that is online and has not heard of the revocation, since one that has heard brings it back first.
+
+| Gap | Why it stays |
+|---|---|
+| A server that has the root key vouches for the stolen device. | No system can tell. The past without that revocation leaves the same bytes, and waiting would shut out everyone who has a device switched off. |
+| The stolen device fetches its member's own texts. | A shard that lost entries has no texts but those that it has been given since. The device that gives them takes the stolen one for its own, and if they are paired hands it the same texts directly. Refusing the call would also stop an honest device with no root key from restoring its texts, since one call does both. Two calls would narrow this, and are not built. |
+| The stolen device is trusted in a group that its member first joins or founds after the loss. | If the thief joins, no rule helps, since the thief's key signed the join. If a third device with the root key joins, that vouches, as in the first row. For a third device without it, every private group that is ever founded on that host would need vouching for good. That is possible, and is not built. |
+
+And these are costs of the rule:
+
+| Cost | What would end it |
 |---|---|
 | A browser-only member must type their phrase again. The page that signs in by phrase signs the same word. | Nothing, since no browser keeps the root key. |
 | A server that reaches the host only through peers waits too. | Peers would have to carry a `vouch` from a device that they must tell nothing else, the epoch excepted. |
-| The stolen device reads a group that its member joins or founds after the loss. | Trust only the key that signed the join. A member with two devices and no stored root key would then need their phrase after a disaster of years ago. |
-| It writes, and fetches its member's own texts. A moderator's could thus invite a thief, once the seal has gone. | Refuse those too. That would hold back the texts and retractions of everyone who has no root key at hand. |
-| A server that has the root key vouches for a device that a third one has revoked. | Nothing. While the third is away, the past without that revocation leaves the same bytes, and waiting would shut out everyone who has a device switched off. |
 
-### Why the stolen device's gaps were left
-
-Both ways to narrow them were worked out again, by reading, and neither was built. Nobody has reviewed this argument.
-
-**A group that is joined or founded later.** A device that knows of the revocation tells it to each group that it reaches, and a revocation in any group binds on the whole host. So the gap is open only if whoever joins has not heard of it.
-If that is the thief, the signing key is the thief's own, and trusting only that key changes nothing. If it is a third device with the root key, that vouches for the stolen one, as in the last row.
-What remains is a third device without the root key. To close that, every private group that is founded after any disaster would need vouching for good.
-
-**Writing.** A stolen device and an honest one with no root key at hand send the same bytes, and the seal's end says nothing of an ordinary member. So the host must take both devices' edits or neither's.
-It cannot refuse retractions or returning edits, by the first and fourth promises. To hold back the rest would silence every browser-only member of every public group until they find their phrase.
-In a private group that member waits already, so holding back their new edits there would cost little. That is the fix to try. It needs the rules to know whether the shard lost entries, which only the catalog does today, or a check at the gate.
+No other model has reviewed these arguments yet.

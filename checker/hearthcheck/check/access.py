@@ -34,8 +34,9 @@ def trusting(facts: Facts, survived: int | None) -> dict[str | None, float]:
     """The entry from which each member's devices need no vouching. `None` stands for everyone."""
     since: dict[str | None, float] = {None: 0 if survived is None else inf}
     for entry in reversed([] if survived is None else facts.log[survived:]):
-        if entry.effect.get("standing", {}).get("to") == "active":
-            since[entry.effect["standing"]["did"]] = entry.seq
+        standing = entry.effect.get("standing", {})
+        if standing.get("did") == entry.author and standing.get("from") is None:
+            since[entry.author] = entry.seq
         elif "devices" in (step_of(entry.effect) or {}).get("ended", {}).get("waive", {}):
             since[None] = entry.seq
     return since
@@ -143,7 +144,7 @@ class Access:
         return int(max(*seqs, *(self._pinned_at.get(cid.value, 0) for cid in cids)))
 
     def is_unvouched(self, request: Request, seq: float) -> bool:
-        """No root key vouches in a run, so after a loss a device needs a new join or a waiver."""
+        """No root key vouches in a run, so after a loss a device needs a first join or a waiver."""
         is_device = request.key is not None and did_of(request.key) != request.author
         return is_device and seq < min(self._trusted[None], self._trusted.get(request.author, inf))
 

@@ -79,7 +79,7 @@ fn count_retry(why: Wait, has_body: bool) {
         Wait::Busy => count!("edit_retries.busy"),
         Wait::NoMajority | Wait::Text | Wait::GivenUp => count!("edit_retries.no_majority"),
         Wait::Waiting | Wait::UnknownGroup => count!("edit_retries.waiting"),
-        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed => {
+        Wait::Suspended | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::Unvouched => {
             count!("edit_retries.limited")
         }
     }
@@ -530,8 +530,8 @@ impl Outbox {
         self.cut_off |= matches!(retry.why, Wait::NoMajority | Wait::Text);
         let queue = self.lanes.get_mut(&id.0).expect("answered").queue(id.1);
         let mut delay_ms = u64::from(retry.delay_ms).clamp(DELAY_MS.start, DELAY_MS.end);
-        if let Wait::Waiting | Wait::UnknownGroup | Wait::Sealed = retry.why {
-            queue.sealed |= retry.why == Wait::Sealed;
+        if matches!(retry.why, Wait::Waiting | Wait::UnknownGroup) || retry.why.is_seal() {
+            queue.sealed |= retry.why.is_seal();
             let most_ms = if retry.is_doubted() {
                 // The seal waits for this edit in turn.
                 WAIT_MAX_MS
@@ -564,7 +564,7 @@ impl Outbox {
             queue.waits_for.push(edit);
         }
         // What can pass a seal must not stand behind what cannot. Backlog is tried a window at a time.
-        let may_be_passed = retry.why == Wait::Sealed && id.1 != Kind::Backlog;
+        let may_be_passed = retry.why.is_seal() && id.1 != Kind::Backlog;
         let halts =
             !matches!(retry.why, Wait::Waiting | Wait::SlowMode) && !may_be_passed && !queue.halted;
         let sooner = |at_ms| {

@@ -93,6 +93,7 @@ impl<L: Ledger> Case<'_, L> {
             0 => self.effect(edit)?,
             _ => self.past_the_seal(&edit.action, |case| case.effect(edit))?,
         };
+        self.await_vouching(&edit.action)?;
         if self.rules >= SIGHT_SINCE_RULES {
             self.check_sight(&edit.action, &effect)?;
             self.lifts_its_own(edit)?;

@@ -67,12 +67,23 @@ pub fn admit<L: Ledger>(
     run: &OpenRun,
     terms: Terms,
 ) -> Result<Vec<Answer>, L::Error> {
+    admit_from(ledger, run, terms, false)
+}
+
+/// The same, for a run whose device may be [unvouched](seal::vouching::is_unvouched).
+pub fn admit_from<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+    terms: Terms,
+    is_unvouched: bool,
+) -> Result<Vec<Answer>, L::Error> {
     let (did, key) = (run.run.author, run.run.key);
     let known = ledger.author(&did)?;
     let mut signer = Signer {
         did,
         key,
         is_revoked: run.is_revoked,
+        is_unvouched,
         known: known.clone(),
         has_resent: Cell::new(None),
         has_twins: Cell::new(None),
@@ -119,6 +130,8 @@ struct Signer {
     key: PublicKey,
     /// Whether the key is marked as revoked, which this group's log may not show.
     is_revoked: bool,
+    /// Whether the key's revocation may have been lost.
+    is_unvouched: bool,
     /// Their row, which is stored once at the end of the run.
     known: Author,
     /// Whether they have had a [copy](resends) saved, once that has been looked up.

@@ -177,19 +177,22 @@ struct WrittenRetry {
     text: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     given_up: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    unvouched: bool,
 }
 
 impl From<Retry> for WrittenRetry {
     fn from(retry: Retry) -> Self {
         Self {
             why: match retry.why {
-                Wait::Sealed => Wait::Suspended,
+                Wait::Sealed | Wait::Unvouched => Wait::Suspended,
                 Wait::Text | Wait::GivenUp => Wait::NoMajority,
                 why => why,
             },
             delay_ms: retry.delay_ms,
             edit: retry.edit,
-            sealed: retry.why == Wait::Sealed,
+            sealed: retry.why.is_seal(),
+            unvouched: retry.why == Wait::Unvouched,
             text: retry.why == Wait::Text,
             given_up: retry.why == Wait::GivenUp,
         }
@@ -199,7 +202,9 @@ impl From<Retry> for WrittenRetry {
 impl From<WrittenRetry> for Retry {
     fn from(retry: WrittenRetry) -> Self {
         Self {
-            why: if retry.sealed {
+            why: if retry.unvouched {
+                Wait::Unvouched
+            } else if retry.sealed {
                 Wait::Sealed
             } else if retry.text {
                 Wait::Text
@@ -240,4 +245,14 @@ pub enum Wait {
     Text,
     /// The operator has given up the group's shard. It answers again only if its disks return.
     GivenUp,
+    /// The host may have lost the revocation of the edit's device, and its root key has not
+    /// [vouched](crate::rules::seal::vouching) for it since.
+    Unvouched,
+}
+
+impl Wait {
+    /// Whether it is a loss that holds the edit, so that a later one which only takes away may pass.
+    pub fn is_seal(self) -> bool {
+        matches!(self, Self::Sealed | Self::Unvouched)
+    }
 }

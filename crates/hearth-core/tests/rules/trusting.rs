@@ -70,6 +70,15 @@ fn a_new_join_needs_no_vouching_and_a_returning_one_does() {
 }
 
 #[test]
+fn a_device_gains_no_trust_by_leaving_and_joining_again() {
+    let mut host = Host::new();
+    host.restore();
+    host.keep("ann/stolen", Action::Leave {});
+    host.keep("ann/stolen", JOIN);
+    assert_eq!(host.trusted("ann"), Some(vec![]));
+}
+
+#[test]
 fn a_loss_that_earlier_rules_saw_through_doubts_no_device() {
     for (rules, since) in [(6, None), (7, Some(1))] {
         let mut host = Host::under(rules);

@@ -90,6 +90,10 @@ fn explain(wait: Wait) -> (&'static str, &'static str) {
             "sealed",
             "The host lost data, so the group is sealed until its moderators are back; it is sent again by itself.",
         ),
+        Wait::Unvouched => (
+            "unvouched",
+            "The host lost data, and cannot tell the device that wrote this from a stolen one; it is saved once you start your personal server that has your root key, or sign in again with your recovery phrase, or give that to `hearth group confirm`.",
+        ),
         Wait::UnknownGroup => (
             "unknown_group",
             "The host knows of no such group yet; if the id is wrong, run `hearth group forget`.",

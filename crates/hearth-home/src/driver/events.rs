@@ -321,7 +321,7 @@ impl Link {
         let is_its_own = |why| {
             matches!(
                 why,
-                Wait::Waiting | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed
+                Wait::Waiting | Wait::SlowMode | Wait::JoinLimit | Wait::Sealed | Wait::Unvouched
             )
         };
         if !matches!(answer, Answer::Retry(retry) if !is_its_own(retry.why)) {
@@ -339,7 +339,11 @@ impl Link {
             Answer::Saved(seq) => Verdict::Saved(seq),
             Answer::Rejected(rejection) => Verdict::Rejected(rejection),
             Answer::Retry(retry) => {
-                self.retries.insert(id, retry);
+                let was = self.retries.insert(id, retry).map(|it| it.why);
+                if retry.why == Wait::Unvouched && was != Some(retry.why) {
+                    let pair = (self.group_around(group), author);
+                    self.returns.hurry(pair);
+                }
                 if retry.why == Wait::GivenUp {
                     self.given_up.insert(group);
                     let is_noted = |it: &Note| matches!(*it, Note::GivenUp(of, by) if (of, by) == (group, author));

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_core::wire::call::Body;
-use hearth_core::{Action, Class, EditId, Grounds, Own, Verdict, Wait};
+use hearth_core::{Action, Class, EditId, Grounds, Own, Verdict};
 use rusqlite::Connection;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -120,7 +120,7 @@ impl Parcel {
 
 impl Link {
     fn meets_seal(&self, id: &EditId) -> bool {
-        self.retry(id).is_some_and(|it| it.why == Wait::Sealed)
+        self.retry(id).is_some_and(|it| it.why.is_seal())
     }
 
     /// Whether the host has said all that it will for now of an edit that was sent.
@@ -409,6 +409,8 @@ impl Returner {
 #[cfg(test)]
 mod tests {
     use hearth_core::{Answer, Did, GroupId, PublicKey, Retry};
+
+    use hearth_core::Wait;
 
     use super::*;
     use crate::home::Home;

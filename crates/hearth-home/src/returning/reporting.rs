@@ -102,7 +102,7 @@ impl Link {
             let why = self.retry(&id).map(|it| it.why);
             let is_unsent = self.returns.holds_for_seal((group, author), &id)
                 && !self.errands.unanswered.contains(&id);
-            if is_unsent || matches!(why, Some(Wait::Sealed | Wait::Waiting)) {
+            if is_unsent || matches!(why, Some(Wait::Sealed | Wait::Unvouched | Wait::Waiting)) {
                 return true;
             }
             match self.client().held_for(group, author, id) {

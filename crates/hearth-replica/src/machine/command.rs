@@ -7,9 +7,9 @@ use hearth_store::state::{Admission, Stamp};
 /// A batch of encoded runs whose signatures have been checked.
 ///
 /// It is the version of the rules (2 bytes), the stamp's floor (8) and ceiling (8), the strangers'
-/// allowance (2), whether it is live (1), the epoch (4), and then each run behind its length (4), all
+/// allowance (2), whether it is live (1), the epoch (4), the [`whole_since`](Admission::whole_since) (4), and then each run behind its length (4), all
 /// little-endian. Under version 1 there is no ceiling, and the floor is the leader's own clock.
-/// Before version 3 there is no epoch.
+/// Before version 3 there is no epoch, and before version 7 no `whole_since`.
 #[derive(Clone, Debug)]
 pub struct Command<'a> {
     /// The leader's terms.
@@ -27,13 +27,13 @@ impl<'a> Command<'a> {
         live: bool,
         runs: impl IntoIterator<Item = &'r [u8]>,
     ) -> Bytes {
-        Self::encode_in(1, stamp, strangers, live, runs)
+        Self::encode_in((1, 1), stamp, strangers, live, runs)
     }
 
     /// Encodes a command. `strangers` is how many rejections of people who never joined it may
     /// store in each group; past that, they are told to retry.
     pub fn encode_in<'r>(
-        epoch: u32,
+        (epoch, whole_since): (u32, u32),
         stamp: impl Into<Stamp>,
         strangers: u16,
         live: bool,
@@ -41,7 +41,7 @@ impl<'a> Command<'a> {
     ) -> Bytes {
         let runs: Vec<_> = runs.into_iter().collect();
         let size_bytes: usize = runs.iter().map(|run| 4 + run.len()).sum();
-        let mut bytes = Vec::with_capacity(25 + size_bytes);
+        let mut bytes = Vec::with_capacity(29 + size_bytes);
         bytes.extend(RULES_VERSION.to_le_bytes());
         let stamp = stamp.into();
         bytes.extend(stamp.floor_ms.to_le_bytes());
@@ -49,6 +49,7 @@ impl<'a> Command<'a> {
         bytes.extend(strangers.to_le_bytes());
         bytes.push(live.into());
         bytes.extend(epoch.to_le_bytes());
+        bytes.extend(whole_since.to_le_bytes());
         for run in runs {
             bytes.extend((run.len() as u32).to_le_bytes());
             bytes.extend_from_slice(run);
@@ -67,8 +68,12 @@ impl<'a> Command<'a> {
         };
         let (strangers, bytes) = bytes.split_first_chunk()?;
         let (live, bytes) = bytes.split_first()?;
-        let (epoch, runs) = match rules {
+        let (epoch, bytes) = match rules {
             ..seal::SINCE_RULES => (&[1, 0, 0, 0], bytes),
+            _ => bytes.split_first_chunk()?,
+        };
+        let (whole_since, runs) = match rules {
+            ..seal::vouching::SINCE_RULES => (&[1, 0, 0, 0], bytes),
             _ => bytes.split_first_chunk()?,
         };
         let admission = Admission {
@@ -78,6 +83,7 @@ impl<'a> Command<'a> {
             },
             rules,
             epoch: u32::from_le_bytes(*epoch),
+            whole_since: u32::from_le_bytes(*whole_since),
             strangers: u16::from_le_bytes(*strangers),
         };
         Some(Self {

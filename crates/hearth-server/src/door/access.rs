@@ -205,7 +205,8 @@ pub(crate) fn is_wary(group: &GroupReader, whole_since: u32) -> Result<bool, Pro
     Ok(Loss::of(group, whole_since)?.wary_since().is_some())
 }
 
-/// The devices of a current member's that are vouched for, if the others may not read the group or its private channels.
+/// The devices of a current member's that are vouched for, if the others may not read the group or its private
+/// channels, or use the member's powers.
 pub(crate) fn vouched(
     group: &GroupReader,
     whole_since: u32,
@@ -221,7 +222,9 @@ pub(crate) fn vouched(
     }
     let loss = Loss::of(group, whole_since)?;
     let vouched = loss.vouched(pass.author)?;
-    Ok(vouched.filter(|_| loss.core().is_none_or(Core::has_secrets)))
+    let matters =
+        loss.core().is_none_or(Core::has_secrets) || loss.rank_of(&pass.author)?.is_some();
+    Ok(vouched.filter(|_| matters))
 }
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use hearth_core::page::Core;
-use hearth_core::rules::seal::vouching::{AllTrusted, TrustedOf};
+use hearth_core::rules::seal::vouching::{self, AllTrusted, TrustedOf};
 use hearth_core::rules::seal::{Lineage, LineageOf};
 use hearth_core::wire::Problem;
 use hearth_core::{Did, Page, PageKey, PublicKey, Seq};
@@ -35,7 +35,7 @@ impl<'a> Loss<'a> {
         if epoch > 1 {
             lineage = (group.memo(&LineageOf).map_err(unreadable)?).unwrap_or_default();
             let trusted = group.memo(&AllTrusted).map_err(unreadable)?;
-            is_wary = trusted.unwrap_or(lineage.epoch_at(Seq::MAX)) < epoch;
+            is_wary = vouching::is_wary(trusted, &lineage, epoch);
         }
         let (_, mut pages) = group.pages(&[PageKey::Core]).map_err(unreadable)?;
         let core = pages.remove(0);
@@ -94,7 +94,7 @@ impl<'a> Loss<'a> {
     }
 
     /// The rank of the owner, or of someone who has a role.
-    fn rank_of(&self, did: &Did) -> Result<Option<u32>, Problem> {
+    pub(super) fn rank_of(&self, did: &Did) -> Result<Option<u32>, Problem> {
         let Some(number) = self.group.member(did).map_err(unreadable)? else {
             return Ok(None);
         };

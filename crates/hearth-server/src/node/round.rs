@@ -88,8 +88,14 @@ impl Driver {
                 *run = dead_ends.remainder(run, open);
             }
         }
+        let catalog = self.consensus.catalog();
+        // A catalog that is behind the runs' epoch cannot tell whether that spared the shard.
+        let epochs = match catalog.epoch() as u32 {
+            known if known < whole.epoch => (whole.epoch, whole.epoch),
+            known => (known, catalog.whole_since(shard) as u32),
+        };
         let command = Command::encode_in(
-            whole.epoch.max(self.consensus.catalog().epoch() as u32),
+            epochs,
             self.consensus.stamp(shard),
             grant.rejections,
             whole.live,

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use hearth_core::page::Waiver;
 use hearth_core::wire::call::{
     BodyRef, FindPosts, GetBodies, GetGroup, GetLog, GetMembers, GetSummary, GetWitnessed,
 };
@@ -13,7 +14,7 @@ use hearth_server::relay::Relay;
 
 use crate::access::two_devices;
 use crate::feeds::founded;
-use crate::loss::{end_seal, lose_entries};
+use crate::loss::{end_seal, lose_entries, waive};
 use crate::reader::{Reader, after, connect};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 
@@ -254,6 +255,28 @@ async fn a_member_with_no_role_can_neither_read_it_nor_get_in() {
         it.assert_outside(address, Some(&member), post).await;
         it.assert_outside(address, None, post).await;
     }
+}
+
+#[tokio::test]
+async fn after_a_loss_it_takes_a_post_only_from_a_device_that_its_group_trusts() {
+    let mut it = Scene::start().await;
+    let holder = it.holder().await;
+    lose_entries(&mut it.cluster, &it.owner).await;
+    it.writer = it.cluster.connect(1).await;
+    let owner = [Waiver::Member(it.owner.device.author)];
+    waive(&it.cluster, it.group, owner.into_iter().collect()).await;
+    let (_, run) = holder.edit(it.channel.id, it.channel.post(b"by whom?"));
+    let outcomes = it.writer.submit(std::slice::from_ref(&run)).await;
+    let is_held = |it: &[Answer]| matches!(it, [Answer::Retry(it)] if it.why == Wait::Unvouched);
+    assert!(
+        matches!(&outcomes[0], Outcome::Answers(it) if is_held(it)),
+        "{outcomes:?}"
+    );
+
+    let (root, epoch) = (holder.by_root_key(), it.writer.hello.epoch.unwrap());
+    let vouch = Action::vouch(&root.device.key, epoch, vec![holder.device.key.public()]);
+    it.writer.act(&root, it.group, vouch).await;
+    it.writer.save(&[run]).await;
 }
 
 #[tokio::test]

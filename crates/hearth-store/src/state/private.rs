@@ -1,6 +1,7 @@
 //! Keeping private channels' logs level with their groups, as [the rules](hearth_core::rules::private) say.
 
 use hearth_core::rules::private::{Survey, reports};
+use hearth_core::rules::seal::vouching;
 use hearth_core::rules::{Ledger, Terms};
 use hearth_core::{GroupId, OpenRun, PageKey, Within};
 
@@ -47,9 +48,7 @@ impl Live {
         if let Some(within) = within {
             self.open_reports(sitting, within, run, entries)?;
         } else if run.precedent.as_ref().is_some_and(|it| it.proves_saving()) {
-            let read =
-                |desk: &mut Desk| Ok(desk.page(PageKey::Core)?.core().and_then(|it| it.within));
-            within = self.at_desk(sitting, run.group, entries, read)?;
+            within = self.within(sitting, run.group)?;
         }
         let Some(within) = within else {
             return Ok(());
@@ -60,6 +59,28 @@ impl Live {
             Some(survey) => self.follow(sitting, &survey, within, entries),
             None => Ok(()),
         }
+    }
+
+    fn within(&mut self, sitting: &mut Sitting, log: GroupId) -> Result<Option<Within>, Error> {
+        let read = |desk: &mut Desk| Ok(desk.page(PageKey::Core)?.core().and_then(|it| it.within));
+        self.at_desk(sitting, log, &mut Entries::default(), read)
+    }
+
+    /// Whether the device of a run to a private log is unvouched in that log's group.
+    pub(super) fn is_unvouched_around(
+        &mut self,
+        sitting: &mut Sitting,
+        run: &OpenRun,
+    ) -> Result<bool, Error> {
+        let (signer, whole_since) = ((run.run.author, run.run.key), sitting.admission.whole_since);
+        if whole_since <= 1 {
+            return Ok(false);
+        }
+        let Some(within) = self.within(sitting, run.group)? else {
+            return Ok(false);
+        };
+        let read = |desk: &mut Desk| vouching::is_unvouched(desk, signer, whole_since);
+        self.at_desk(sitting, within.group, &mut Entries::default(), read)
     }
 
     /// Founds a group's log of reports, unless it has one. `entries` are that log's.

@@ -194,6 +194,7 @@ mod tests {
             stamp: 1.into(),
             rules: RULES_VERSION,
             epoch: 1,
+            whole_since: 1,
             strangers: 0,
         };
         shard.hide_command(1);

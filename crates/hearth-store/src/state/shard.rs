@@ -56,6 +56,8 @@ pub struct Admission {
     pub rules: u16,
     /// The host's epoch, as the leader knew it. It is 1 under rules that have no seals.
     pub epoch: u32,
+    /// The epoch since whose start the shard has lost nothing. It is 1 under rules that have no vouching.
+    pub whole_since: u32,
     /// How many more rejections of people who never joined may be stored.
     pub strangers: u16,
 }
@@ -221,6 +223,7 @@ impl Live {
         if is_private_log {
             self.ready_for(sitting, run, entries)?;
         }
+        let is_unvouched_in_group = is_private_log && self.is_unvouched_around(sitting, run)?;
         let (before, Terms { rules, now_ms }) = (entries.entries().len(), terms);
         entries.reserve(run.edits.len());
         let (answers, is_founded) = self.at_desk(sitting, run.group, entries, |desk| {
@@ -230,7 +233,12 @@ impl Live {
             desk.take_step(step, now_ms)?;
             desk.take_sequels(rules, now_ms)?;
             let first = desk.entries.entries().len();
-            let answers = rules::admit(desk, run, terms)?;
+            let (signer, whole_since) = ((run.run.author, run.run.key), desk.admission.whole_since);
+            let is_unvouched = match is_private_log {
+                true => is_unvouched_in_group,
+                false => seal::vouching::is_unvouched(desk, signer, whole_since)?,
+            };
+            let answers = rules::admit_from(desk, run, terms, is_unvouched)?;
             if desk.entries.entries().len() > first {
                 desk.keep_evidence(run, first, rules)?;
             }

@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::rules::Terms;
+use hearth_core::rules::seal::vouching;
 use hearth_core::{Answer, GroupId, Hash, OpenRun, Run};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -49,12 +50,24 @@ struct Noted {
 /// A run, with all that its command would have decided it under.
 #[derive(Serialize, Deserialize)]
 struct Held {
+    /// Under rules that have vouching, four bytes of `whole_since` come first.
     run: Vec<u8>,
     now_ms: u64,
     rules: u16,
     epoch: u32,
     strangers: u16,
     doubt: Doubt,
+}
+
+impl Held {
+    /// The run, and the [`Admission::whole_since`] of its command.
+    fn open(&self) -> Option<(OpenRun, u32)> {
+        let (since, run) = match self.rules {
+            ..vouching::SINCE_RULES => (&[1, 0, 0, 0], &self.run[..]),
+            _ => self.run.split_first_chunk()?,
+        };
+        Some((Run::open_admitted(run).ok()?, u32::from_le_bytes(*since)))
+    }
 }
 
 /// What a command's runs so far have done to its allowance for strangers.
@@ -246,10 +259,14 @@ impl Shard {
         let Admission {
             epoch, strangers, ..
         } = *admission;
+        let bytes = match rules {
+            ..vouching::SINCE_RULES => bytes.to_vec(),
+            _ => [&admission.whole_since.to_le_bytes(), bytes].concat(),
+        };
         let mut noted = self.space.stops.noted.lock();
         noted.size_bytes += bytes.len();
         let held = Held {
-            run: bytes.to_vec(),
+            run: bytes,
             now_ms,
             rules,
             epoch,
@@ -297,13 +314,14 @@ impl Shard {
                 doubt,
                 ..
             } = *held;
-            let run = Run::open_admitted(&held.run)
-                .map_err(|_| Error::Damaged("a held run does not decode"))?;
+            let (run, whole_since) =
+                (held.open()).ok_or(Error::Damaged("a held run does not decode"))?;
             let is_own = rules >= OWN_ALLOWANCE_SINCE_RULES;
             let mut admission = Admission {
                 stamp: now_ms.into(),
                 rules,
                 epoch,
+                whole_since,
                 strangers: if is_own && doubt.0 > 0 {
                     left
                 } else {

@@ -794,6 +794,58 @@ fn a_member_with_no_root_key_retracts_at_once_and_reads_by_their_phrase_or_the_o
     assert_eq!(third.fresh(&["audit", group])["sound"], true);
 }
 
+/// Makes an edit that the host must hold back for want of its root key's word.
+fn held_back(device: &Cli, args: &[&str]) -> Value {
+    let edit = device.queue(args);
+    eventually("it says why", || {
+        let state = device.edit(&edit);
+        assert_eq!(state["status"], "pending");
+        state["why"] == "unvouched"
+    });
+    edit
+}
+
+#[test]
+fn a_device_that_may_be_stolen_uses_no_power_and_adds_nothing_private_until_it_is_confirmed() {
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let noisy = owner.housemate("noisy");
+    let group = &owner.found_with(&[&member, &noisy]);
+    let private = &owner.found_private_with(&[&member]);
+    let powers = ["--permissions", "invite,ban"];
+    owner.ok(&[&["role", "create", group, "staff"][..], &powers].concat());
+    owner.ok(&["role", "give", group, "staff", &member.did()]);
+    member.fresh(&["group", "show", group]);
+    let regret = &member.post(private, "a regret");
+    let channel = &member.fresh(&["group", "show", private])["channels"][0].text("id");
+    let phrase = member.ok(&["key", "phrase"]).text("phrase");
+    member.typing(&phrase).ok(&["key", "remove"]);
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    let waive = ["unseal", group, "--waive", &member.did()];
+    eventually("the seals have gone", || {
+        dev.on_first_node(&waive);
+        (dev.on_first_node(&["seals"]).out).contains("Nothing is sealed")
+    });
+
+    member.post(group, "in the open");
+    let invite = held_back(&member, &["invite", "create", group]);
+    let post = held_back(&member, &["post", private, channel, "by whom?"]);
+    // What only takes away passes them.
+    assert_eq!(member.ok(&["retract", regret])["status"], "saved");
+    assert_eq!(member.ok(&["ban", group, &noisy.did()])["status"], "saved");
+    assert!(!owner.texts(private).contains(&"by whom?".into()));
+
+    member.typing(&phrase).ok(&["group", "confirm", private]);
+    for edit in [invite, post] {
+        eventually("it is saved", || member.edit(&edit)["status"] == "saved");
+    }
+    for group in [group, private] {
+        assert_eq!(owner.fresh(&["audit", group])["sound"], true);
+    }
+}
+
 #[test]
 fn a_moderators_ban_waits_for_the_owner_and_is_decided_before_the_seal_goes() {
     let mut dev = Dev::start();

@@ -397,7 +397,7 @@ impl Order {
             // It passes the seal once others have reported, so it must keep ahead of what does not.
             _ if retry.is_doubted() => None,
             (Wait::Sealed, _) if mark.may_open => Some(Jam::Doubted),
-            (Wait::Sealed | Wait::Suspended, _) => Some(Jam::Sealed),
+            (Wait::Sealed | Wait::Unvouched | Wait::Suspended, _) => Some(Jam::Sealed),
             (Wait::Waiting, Some(awaited)) => match self.places.get(&awaited) {
                 Some(&later) if later > place => {
                     for (_, entry) in self.entries.range_mut(place + 1..=later) {

@@ -10,7 +10,7 @@
 //!
 //! `host` makes the steps that follow from a run, as entries in the host's name. `edits` decides
 //! what members and the operator ask of a seal, `passing` what else may pass it, and `doubt` from whom.
-//! `vouching` records which devices may read afterwards.
+//! `vouching` records which devices may read and write afterwards.
 
 mod doubt;
 mod edits;

@@ -1,17 +1,21 @@
-//! Which devices are trusted to read a private group after a loss.
+//! Which devices are trusted after a loss.
 //!
 //! Any device may be a stolen one whose revocation was lost, and its member may stay away for long after the
 //! seal has gone. So a device is trusted only as of the epoch for which its root key, which cannot be revoked, has
-//! vouched for it. All of a member's devices are trusted once a new edit lets that member in, or the operator
-//! waives them. The rules only keep this record, and nodes judge readers by it.
+//! vouched for it. All of a member's devices are trusted if the group first hears of that member by a new edit of
+//! theirs, or once the operator waives them.
+//!
+//! Nodes judge a private group's readers by this record. The rules hold back what an [unvouched](is_unvouched) device
+//! writes where it may not read, and its use of any power. That only makes edits wait, so an audit need not know of it.
 
 use serde::{Deserialize, Serialize};
 
+use super::passing::DELAY_MS;
 use super::{Lineage, lineage};
 use crate::page::SealStep;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
-use crate::{Did, Effect, Entry, PublicKey, Reason, Seq, Standing, limits};
+use crate::{Action, Class, Did, Effect, Entry, PublicKey, Reason, Seq, Wait, limits};
 
 /// The first version of the rules in which devices need vouching.
 pub const SINCE_RULES: u16 = 7;
@@ -50,6 +54,29 @@ impl Trusted {
         let vouched = self.devices.iter().filter(|it| it.1 >= epoch);
         (self.all < epoch).then(|| vouched.map(|it| it.0).collect())
     }
+}
+
+/// Whether devices need vouching in a group with this [`AllTrusted`], whose shard has lost nothing since the start of
+/// the epoch `whole_since`.
+pub fn is_wary(all_trusted: Option<u32>, lineage: &Lineage, whole_since: u32) -> bool {
+    all_trusted.unwrap_or(lineage.epoch_at(Seq::MAX)) < whole_since
+}
+
+/// Whether such a group may have lost the revocation of a device. Ask a private channel's group, and not its log.
+pub fn is_unvouched<L: Ledger>(
+    ledger: &mut L,
+    (did, key): (Did, PublicKey),
+    whole_since: u32,
+) -> Result<bool, L::Error> {
+    if whole_since <= 1
+        || Did::of(&key) == did
+        || !is_wary(AllTrusted.get(ledger)?, &lineage(ledger)?, whole_since)
+        || ledger.author(&did)?.member.is_none()
+    {
+        return Ok(false);
+    }
+    let trusted = TrustedOf(did).get(ledger)?.unwrap_or_default();
+    Ok((trusted.only(whole_since)).is_some_and(|it| !it.contains(&key)))
 }
 
 /// A seal is about to begin, so trust stays with the epoch that the group had reached.
@@ -92,9 +119,13 @@ pub(in crate::rules) fn note<L: Ledger>(
             Some(members) => members,
             None => return Ok(()),
         },
-        (Effect::Standing { did, to, .. }, _) if is_new && *to == Standing::Active => {
-            std::slice::from_ref(did)
-        }
+        // A later join would not do, since a stolen device could leave first.
+        (
+            Effect::Standing {
+                did, from: None, ..
+            },
+            _,
+        ) if is_new && *did == entry.author => std::slice::from_ref(did),
         _ => return Ok(()),
     };
     let Some(since) = lineage(ledger)?.latest() else {
@@ -111,6 +142,34 @@ pub(in crate::rules) fn note<L: Ledger>(
 }
 
 impl<L: Ledger> Case<'_, L> {
+    /// Holds back a new edit that would be saved, if its device may be a stolen one.
+    ///
+    /// What only takes away must pass, or a text or a reader would stay. So must a join, since only a member can vouch.
+    pub(in crate::rules) fn await_vouching(&mut self, action: &Action) -> Ruling<(), L> {
+        if !self.signer.is_unvouched {
+            return Ok(());
+        }
+        let (id, core) = (self.id, self.core()?);
+        let is_missing = (core.seal.iter().flat_map(|it| &it.missing)).any(|it| it.id == id);
+        let needs_no_power = matches!(
+            action,
+            Action::Post { .. }
+                | Action::Revise { .. }
+                | Action::React { .. }
+                | Action::SetName { .. }
+        );
+        let passes = is_missing
+            || needs_no_power && core.is_public()
+            || action.class() == Class::Withdrawal
+            || matches!(action, Action::Join { .. } | Action::RequestJoin {})
+            || self.is_report(action)?
+            || self.tightens(action)?;
+        match passes {
+            true => Ok(()),
+            false => Err(Halt::Early(Wait::Unvouched, DELAY_MS.into())),
+        }
+    }
+
     /// The run has been checked to hold the root key's signature, so any device may bring it.
     pub(in crate::rules) fn vouch(&mut self, epoch: u32, keys: &[PublicKey]) -> Ruling<Effect, L> {
         ensure(self.rules >= SINCE_RULES, Reason::NotPermitted)?;

@@ -259,7 +259,7 @@ impl Waits {
         if says_nothing {
             return;
         }
-        if retry.why != Wait::Sealed {
+        if !retry.why.is_seal() {
             self.sealed.remove(&id);
         } else if self.sealed.insert(id) {
             self.doubt_followers(now, pair.0, id);

@@ -46,7 +46,7 @@ fn histories(rules: u16) -> impl Iterator<Item = (String, Vec<Step>)> {
 fn command(steps: &[Step]) -> Bytes {
     let (rules, epoch, now_ms) = steps.last().unwrap().1;
     let runs = steps.iter().map(|it| &it.0[..]);
-    let command = Command::encode_in(epoch, now_ms, u16::MAX, true, runs);
+    let command = Command::encode_in((epoch, 1), now_ms, u16::MAX, true, runs);
     Bytes::from([&rules.to_le_bytes(), &command[2..]].concat())
 }
 

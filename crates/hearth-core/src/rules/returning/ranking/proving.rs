@@ -106,6 +106,7 @@ impl<L: Ledger> Case<'_, L> {
             did: self.signer.did,
             key,
             is_revoked: self.signer.is_revoked && key == self.signer.key,
+            is_unvouched: false,
             known: self.signer.known.clone(),
             has_resent: self.signer.has_resent.clone(),
             has_twins: self.signer.has_twins.clone(),
