@@ -102,7 +102,8 @@ impl Views {
         found.ok_or_else(|| {
             Error::NotFound(format!(
                 "the post {uri} cannot be found now in the group or in your private channels there; \
-                 check the address, or try again"
+                 if it is in a private channel that you are not in, ask a moderator who is, and \
+                 otherwise check the address or try again"
             ))
         })
     }

@@ -110,6 +110,9 @@ impl Writes {
                         .views
                         .check_group(member, group, post, may_wait)
                         .await?;
+                    if !found && may_wait && !matches!(change, Change::Report { .. }) {
+                        self.check_nowhere_else(member, group, post)?;
+                    }
                     is_guess = !(found || may_wait);
                     // It could overtake that post, and would then be saved though it bars nothing.
                     if is_guess && post.owner != member.did {

@@ -2,7 +2,7 @@
 
 use hearth_client::View;
 use hearth_core::rules::Exclusion;
-use hearth_core::{Action, GroupId, Standing, Within, text};
+use hearth_core::{Action, GroupId, PostUri, Standing, Within, text};
 use tokio::time::{Instant, timeout_at};
 
 use super::Writes;
@@ -35,6 +35,25 @@ impl Change {
 }
 
 impl Writes {
+    /// Refuses a post that was not found, if its group has a private channel. It may be there, and an edit that went
+    /// to the group's own log would wait for it for ever.
+    pub(super) fn check_nowhere_else(
+        &self,
+        member: &Member,
+        group: GroupId,
+        post: PostUri,
+    ) -> Result<(), Error> {
+        let mut link = self.link.lock();
+        let core = link.view_for(group, &member.did).and_then(View::core);
+        match core.is_some_and(|it| it.channels.iter().any(|it| it.private.is_some())) {
+            true => Err(Error::NotFound(format!(
+                "the post {post} cannot be found now where you may read; if it is in a private channel that \
+                 you are not in, ask a moderator who is, and otherwise check the address or try again"
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// Refuses a name that may be that of a private channel of the member's which the host has lost. An open channel
     /// may have had that name before, and has it again until the lost edits are back.
     pub(super) async fn check_not_lost(

@@ -260,6 +260,39 @@ fn while_it_is_lost_nothing_that_is_meant_for_it_goes_to_the_groups_own_log() {
 }
 
 #[test]
+fn a_moderator_outside_it_is_told_that_they_cannot_hide_a_post_there() {
+    let mut dev = Dev::start();
+    let (owner, moderator) = dev.members();
+    let group = &owner.found_with(&[&moderator]);
+    owner.ok(&["role", "create", group, "mods", "--permissions", "hide"]);
+    owner.ok(&["role", "give", group, "mods", &moderator.did()]);
+    open_back_room(&owner, group, &[]);
+    let open = &owner.post(group, "in the open");
+    let post = &(owner.ok(&["post", group, "back", "rude"])).text("uri");
+    owner.ok(&["report", post, "it is rude"]);
+    eventually("the report has come", || {
+        crate::reports::reasons(&moderator, group) == ["it is rude"]
+    });
+
+    for is_offline in [false, true] {
+        if is_offline {
+            assert_eq!(
+                moderator.ok(&["hide", open, "--group", group])["status"],
+                "saved"
+            );
+            dev.kill("node-1");
+        }
+        let refusal = moderator.fails(&["hide", post, "--group", group, "--wait", "0"]);
+        assert!(
+            refusal.contains("private channel that you are not in"),
+            "{refusal}"
+        );
+        let pending = moderator.ok(&["outbox", "--status", "pending"]);
+        assert!(pending.column("edits", "id").is_empty());
+    }
+}
+
+#[test]
 fn the_operator_purges_a_post_there_by_naming_its_group() {
     let dev = Dev::start();
     let (ann, _) = dev.members();
