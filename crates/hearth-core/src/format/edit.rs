@@ -36,12 +36,15 @@ pub struct Edit {
 pub enum Action {
     /// Founds a group, owned by the author, whose frames `host` will sign.
     Found { host: PublicKey, profile: Profile },
-    /// Changes the group's profile.
+    /// Changes the group's profile. One that only `shuts` makes the group private, and not open unless `profile` is.
+    /// It keeps the rest as that is by then, so it cannot lose to another change.
     SetProfile {
         replaces: EditId,
         profile: Profile,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         saw: Option<Entrance>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        shuts: bool,
     },
     /// Makes another current member the owner.
     HandOver { member: Did },
@@ -407,6 +410,7 @@ impl Action {
         match self {
             Self::Vouch { .. } | Self::CreatePrivateChannel { .. } | Self::GiveReason { .. } => 7,
             Self::EndSeal { waive, .. } if waive.devices.is_some() => 7,
+            Self::SetProfile { shuts: true, .. } => 7,
             Self::SetProfile { saw: Some(_), .. }
             | Self::SetDoor { saw: Some(_), .. }
             | Self::LimitChannel { saw: Some(_), .. }
@@ -506,9 +510,25 @@ impl Action {
         !name.is_empty() && crate::text::is_blank(name)
     }
 
+    /// The profile that this action leaves, if it sets one in place of `old`.
+    pub fn profile_after(&self, old: &Profile) -> Option<Profile> {
+        let Self::SetProfile { profile, shuts, .. } = self else {
+            return None;
+        };
+        Some(match shuts {
+            true => Profile {
+                public: false,
+                open: old.open && profile.open,
+                ..old.clone()
+            },
+            false => profile.clone(),
+        })
+    }
+
     /// The edits that this action waits for, and that must have been saved.
     pub fn names(&self) -> [Option<EditId>; 2] {
         match *self {
+            Self::SetProfile { shuts: true, .. } => [None, None],
             Self::SetProfile { replaces: a, .. }
             | Self::RevokeInvite { invite: a }
             | Self::CloseChannel { channel: a }
@@ -687,6 +707,13 @@ impl Edit {
             time(until_ms)?;
         }
         match &self.action {
+            Action::SetProfile {
+                profile,
+                shuts: true,
+                ..
+            } if profile.public => {
+                Err(Invalid::Shape("a profile that shuts a group is not public"))
+            }
             Action::Found { profile, .. } | Action::SetProfile { profile, .. } => {
                 Invalid::within(
                     "a description's length in bytes",

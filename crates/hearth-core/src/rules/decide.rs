@@ -247,9 +247,7 @@ impl<L: Ledger> Case<'_, L> {
             } => self.timeout(actor, member, self.end(*until, *lasts)),
             Action::HandOver { member } => self.hand_over(actor, member),
             Action::AssignRole { role, member, on } => self.assign_role(actor, role, member, *on),
-            Action::SetProfile {
-                replaces, profile, ..
-            } => self.set_profile(actor, replaces, profile),
+            Action::SetProfile { .. } => self.set_profile(actor, &edit.action),
             &Action::CreateInvite {
                 key,
                 uses,

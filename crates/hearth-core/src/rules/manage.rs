@@ -1,32 +1,70 @@
 //! Changes to the core: the profile, channels and roles.
 
-use super::Ledger;
-use super::decide::{Case, Ruling, Sameness, ensure, unless};
+use serde::Serialize;
+
+use super::decide::{Case, Halt, Ruling, Sameness, ensure, unless};
+use super::{Ledger, Memo};
 use crate::page::{KeyDigest, Version};
 use crate::{
-    ChannelNo, EditId, Effect, MemberNo, Permission, Profile, Reason, Rejection, RoleNo, RoleSpec,
-    limits,
+    Action, ChannelNo, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, RoleNo,
+    RoleSpec, limits,
 };
 
 /// The object that a change is for, and the version that it replaces. `None` creates one.
 type Change<'a> = Option<(&'a EditId, &'a EditId)>;
 
+/// Names the version of the profile whose name and About an edit kept, since it only shut the group.
+#[derive(Serialize)]
+struct Beneath(EditId);
+
+impl Memo for Beneath {
+    const KIND: &str = "beneath";
+    type Value = EditId;
+}
+
+/// The last version that set the whole profile, as of `version`.
+fn whole_version<L: Ledger>(ledger: &mut L, version: EditId) -> Result<EditId, L::Error> {
+    Ok(Beneath(version).get(ledger)?.unwrap_or(version))
+}
+
+/// Takes note of a new edit that is about to be saved.
+pub(super) fn note<L: Ledger>(ledger: &mut L, id: EditId, action: &Action) -> Result<(), L::Error> {
+    if matches!(action, Action::SetProfile { shuts: true, .. })
+        && let Some(now) = (ledger.page(PageKey::Core)?.core()).and_then(|it| it.profile_version)
+    {
+        let whole = whole_version(ledger, now.id)?;
+        Beneath(id).put(ledger, &whole);
+    }
+    Ok(())
+}
+
 impl<L: Ledger> Case<'_, L> {
+    /// An author cannot know what their own pending edit that only shuts will keep. So their next change names the
+    /// version before it. That is current too, unless the change would move an entrance that its author has not seen.
     #[expect(clippy::expect_used, reason = "the group is founded")]
-    pub(super) fn set_profile(
-        &mut self,
-        actor: MemberNo,
-        replaces: &EditId,
-        profile: &Profile,
-    ) -> Ruling<Effect, L> {
+    pub(super) fn set_profile(&mut self, actor: MemberNo, action: &Action) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Profile)?;
-        is_current(
-            self.core()?.profile_version.expect("the group is founded"),
+        let core = self.core()?;
+        let (now, version) = (core.entrance(), core.profile_version);
+        let version = version.expect("the group is founded");
+        let profile = action.profile_after(&core.profile);
+        let profile = profile.ok_or(Reason::WrongTarget)?;
+        if let &Action::SetProfile {
             replaces,
-        )?;
-        Ok(Effect::Profile {
-            profile: profile.clone(),
-        })
+            saw,
+            shuts: false,
+            ..
+        } = action
+            && let Err(conflict) = is_current(version, &replaces)
+        {
+            let mut whole = |it| whole_version(self.ledger, it).map_err(Halt::Storage);
+            let is_seen =
+                saw == Some(now) || (profile.public, profile.open) == (now.public, now.open);
+            if !(is_seen && whole(version.id)? == whole(replaces)?) {
+                return Err(conflict.into());
+            }
+        }
+        Ok(Effect::Profile { profile })
     }
 
     pub(super) fn name_channel(

@@ -202,6 +202,9 @@ fn admit_edit<L: Ledger>(
                 sight::note(ledger, &entry, signer.key)?;
             }
             seal::vouching::note(ledger, &entry, is_new, rules)?;
+            if is_new {
+                manage::note(ledger, id, &edit.action)?;
+            }
             reasons::note(ledger, &entry);
             strangers::note(ledger, &entry, rules)?;
             returning::abandoned::note(ledger, &entry, rules);

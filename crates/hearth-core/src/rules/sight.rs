@@ -175,6 +175,14 @@ impl<L: Ledger> Case<'_, L> {
             .flat_map(|it| &it.missing)
             .any(|it| it.id == id);
         Ok(match effect {
+            // It is rejected only where it would shut nobody out, since approval has ended unseen.
+            Effect::Profile { profile }
+                if let Action::SetProfile {
+                    shuts: true, saw, ..
+                } = action =>
+            {
+                !profile.open || now.approval || is_missing || saw.is_some_and(|it| !it.approval)
+            }
             // Its author's next posts rely on the door being shut.
             Effect::Door { approval: true, .. } if !now.approval => {
                 !moves.contains(&(Setting::JoinLimit, Less)) || is_missing

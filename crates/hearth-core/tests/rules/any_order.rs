@@ -294,6 +294,7 @@ impl Disaster {
                     ..profile(true)
                 },
                 saw: entrance,
+                shuts: false,
             },
         };
         (author, action, sets)
@@ -646,6 +647,7 @@ fn approval_ends_once_the_copy_of_a_profile_is_proved_to_be_older() {
             ..profile(true)
         },
         saw: None,
+        shuts: false,
     };
     let (private, mut opening) = (host.keep("owner", private), host.keep("owner", door(false)));
     host.restore();

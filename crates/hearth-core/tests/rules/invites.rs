@@ -16,6 +16,7 @@ fn closed(rules: u16) -> Stage {
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
     );
     s
@@ -232,6 +233,7 @@ fn an_invite_that_returned_under_version_2_counts_the_same_with_a_trail_and_with
                 replaces,
                 profile,
                 saw: None,
+                shuts: false,
             },
         );
         host.back_up();

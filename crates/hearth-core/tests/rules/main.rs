@@ -22,6 +22,7 @@ mod returning_late;
 mod revoking;
 mod room;
 mod sealing;
+mod shutting;
 mod sight;
 mod stage;
 mod trusting;

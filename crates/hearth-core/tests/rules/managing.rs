@@ -23,6 +23,7 @@ fn an_invite_admits_until_it_is_used_up_expired_or_revoked() {
             replaces,
             profile: profile(false),
             saw: None,
+            shuts: false,
         },
     );
     s.reject("eve", JOIN, Reason::InviteRequired, None);

@@ -66,6 +66,7 @@ impl History {
                     ..profile(true)
                 },
                 saw: None,
+                shuts: false,
             },
             7 => Action::LimitChannel {
                 channel,

@@ -185,6 +185,7 @@ fn a_missing_closing_is_met_once_a_later_edit_is_back() {
                 replaces,
                 profile,
                 saw: None,
+                shuts: false,
             },
         )
     };

@@ -37,6 +37,7 @@ fn set_profile(host: &Host, profile: Profile) -> Action {
         replaces,
         profile,
         saw: None,
+        shuts: false,
     }
 }
 

@@ -14,6 +14,7 @@ fn shut_door(host: &mut Host) -> Kept {
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
     )
 }

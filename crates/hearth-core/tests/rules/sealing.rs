@@ -405,6 +405,7 @@ fn a_later_time_in_another_log_does_not_make_a_group_public() {
             ..profile(true)
         },
         saw: None,
+        shuts: false,
     };
     host.keep("owner", set(false));
     let newest = host.ledger.clone();
@@ -521,6 +522,7 @@ fn a_seal_that_has_ended_lets_nobody_in_until_it_has_gone() {
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
     );
     host.restore_sealed();
@@ -630,6 +632,7 @@ fn a_claimed_profile_holds_only_the_joins_that_it_would_stop() {
                 replaces,
                 profile,
                 saw: None,
+                shuts: false,
             },
         );
         host.restore_sealed();
@@ -660,6 +663,7 @@ fn a_seal_goes_though_a_claimed_profile_follows_a_newcomers_role() {
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
     );
     let [join, shut] = [join, shut].map(|written| Kept {
@@ -691,6 +695,7 @@ fn a_missing_closing_passes_its_seal_with_no_proof_though_it_tightens_nothing() 
             ..profile(true)
         },
         saw: None,
+        shuts: false,
     };
     let mut first = host.keep("owner", private(replaces));
     let second = host.keep("owner", private(first.written.id));

@@ -30,6 +30,7 @@ fn access(s: &Stage, public: bool, open: bool, saw: Option<Entrance>) -> Action 
             ..profile(open)
         },
         saw,
+        shuts: false,
     }
 }
 

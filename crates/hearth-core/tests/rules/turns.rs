@@ -50,6 +50,7 @@ fn set_public(s: &Stage, public: bool) -> Action {
         replaces,
         profile,
         saw: None,
+        shuts: false,
     }
 }
 
@@ -370,6 +371,7 @@ fn no_text_passes_a_failed_shutting_of_the_door() {
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
     );
     s.send(&shut);

@@ -164,6 +164,7 @@ fn an_invite_that_returns_beside_its_copy_has_its_uses_once_and_stays_revoked() 
                 replaces,
                 profile,
                 saw: None,
+                shuts: false,
             },
         );
         host.back_up();

@@ -46,7 +46,14 @@ impl Views {
             .db
             .read(move |db| edits::shaping(db, &did, group, seq))
             .await?;
-        for stored in own {
+        for mut stored in own {
+            // A change that directly follows an edit that only shut the group names the version before that.
+            let version = page.core().and_then(|it| it.profile_version);
+            if let Action::SetProfile { replaces, .. } = &mut stored.edit.action
+                && let Some(version) = version.filter(|it| Some(it.id) == stored.edit.after)
+            {
+                *replaces = version.id;
+            }
             foresee(
                 &mut page,
                 did,
@@ -68,6 +75,7 @@ fn foresee(page: &mut Page, author: Did, id: EditId, seq: Option<Seq>, action: &
     if seq.is_some() {
         vacate_name(core, action);
     }
+    let version = core.profile_version;
     if let Some(effect) = expected(core, id, action) {
         let entry = Entry {
             seq: seq.unwrap_or(Seq::MAX),
@@ -77,6 +85,10 @@ fn foresee(page: &mut Page, author: Did, id: EditId, seq: Option<Seq>, action: &
             effect,
         };
         page.apply(PageKey::Core, &entry);
+    }
+    // The host may have had another name or About to keep, which a change that named this edit would undo unseen.
+    if let (Action::SetProfile { shuts: true, .. }, Page::Core(core)) = (action, page) {
+        core.profile_version = version;
     }
 }
 
@@ -150,10 +162,14 @@ fn expected(core: &Core, id: EditId, action: &Action) -> Option<Effect> {
             profile,
             within: None,
         },
+        Action::SetProfile { shuts: true, .. } => Effect::Profile {
+            profile: action.profile_after(&core.profile)?,
+        },
         Action::SetProfile {
             replaces,
             profile,
             saw,
+            ..
         } if core.profile_version?.id == replaces && saw.is_none_or(|it| it == core.entrance()) => {
             Effect::Profile { profile }
         }

@@ -206,6 +206,7 @@ impl Writes {
         if group.is_channel() && asked.action.content().is_some() {
             self.await_group(member, group).await?;
         }
+        let shut = self.shutting_in(member, group, &asked.action).await?;
         let composed = (Writing { nonce, ..asked }, parts);
         let edits = match is_guess {
             true => {
@@ -231,6 +232,10 @@ impl Writes {
                 });
                 let why = self.intake.prepare(&member.device, Some(group), why)?;
                 self.intake.accept(vec![act, why]).await?
+            }
+            false if let Some(shut) = shut => {
+                self.submit_shutting(member, group, shut, composed.0)
+                    .await?
             }
             false => self.submit(member, group, composed).await?,
         };
@@ -365,11 +370,16 @@ impl Writes {
                 let newest = core
                     .profile_version
                     .expect("an outlook is of a founded group");
-                let replaces = unchanged("profile", replaces, newest.id)?;
-                let action = Action::SetProfile {
+                unchanged(
+                    "profile",
                     replaces,
+                    self.saved_version(member, group, newest).await?,
+                )?;
+                let action = Action::SetProfile {
+                    replaces: newest.id,
                     profile,
                     saw: None,
+                    shuts: false,
                 };
                 self.with_sight(member, group, Some(&core), action).await?
             }
@@ -544,7 +554,7 @@ pub(crate) fn posts_named(change: &Change) -> Vec<PostUri> {
 }
 
 /// Refuses a new name or reaction that would show nothing.
-fn is_visible(action: &Action) -> Result<(), Error> {
+pub(super) fn is_visible(action: &Action) -> Result<(), Error> {
     if action.is_blank() {
         return Err(Error::Invalid(
             "a name or reaction needs a visible character".into(),

@@ -18,6 +18,7 @@ mod rebasing;
 pub(crate) mod reports;
 mod resending;
 mod revising;
+mod shutting;
 mod sight;
 mod staging;
 mod stopped;

@@ -24,7 +24,10 @@ pub(super) fn rebase(
     match (action, base) {
         (
             Action::SetProfile {
-                replaces, profile, ..
+                replaces,
+                profile,
+                shuts,
+                ..
             },
             Base::Profile(base),
         ) => {
@@ -34,6 +37,7 @@ pub(super) fn rebase(
             merge.part("About", &mut profile.about, &base.about, &now.about);
             merge.part("Public", &mut profile.public, &base.public, &now.public);
             merge.part("Open", &mut profile.open, &base.open, &now.open);
+            *shuts &= !profile.public;
         }
         (
             Action::ChangeRole {

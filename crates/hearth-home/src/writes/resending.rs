@@ -409,7 +409,15 @@ impl Writes {
         };
         let own = self.db.read(move |db| edits::get(db, replaces)).await?;
         let replaced = own.map(|it| it.edit.action);
-        if let Some(Action::Found { profile, .. } | Action::SetProfile { profile, .. }) = replaced {
+        if let Some(
+            Action::Found { profile, .. }
+            | Action::SetProfile {
+                profile,
+                shuts: false,
+                ..
+            },
+        ) = replaced
+        {
             return Ok(Base::Profile(profile));
         }
         if let Some(Action::CreateRole { spec } | Action::ChangeRole { spec, .. }) = replaced {

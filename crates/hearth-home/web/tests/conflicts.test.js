@@ -91,7 +91,9 @@ test("a post that was meant for a private group is published only after a questi
     await birch.say("between us");
     await birch.until("between us", "pending");
     await dev.a.run("group", "set", group, "--about", "Glass");
+    await dev.a.run("role", "take", group, "Deputy", did);
   });
+  await dev.a.run("role", "give", group, "Deputy", did);
   await sendAgain(birch, "between us");
   await birch.sees("You wrote this for a private group, but the group is public");
   await birch.press("Cancel");
@@ -100,9 +102,12 @@ test("a post that was meant for a private group is published only after a questi
   assert.deepEqual((await dev.a.run("read", group)).posts, []);
 
   await sendAgain(birch, "Make the group private");
+  const show = () => dev.a.run("group", "show", group);
+  await eventually("it is private", async () => !(await show()).public);
+  await sendAgain(birch, "Change the profile");
   await birch.sees("“About” was changed elsewhere");
   await birch.page.locator("#confirm-yes").click();
-  await eventually("it is private", async () => !(await dev.a.run("group", "show", group)).public);
+  await eventually("it is saved", async () => (await show()).about === "Clay");
   await sendAgain(birch, "between us");
   await ash.sees("between us");
 });

@@ -36,7 +36,8 @@ test("going public is confirmed and audited, and an open form does not repeat it
   assert.equal((await shown(group)).public, false);
   await ash.press("Audit log");
   await ash.sees("Makers: made it public, so anyone can read it");
-  await ash.sees("Makers: renamed it to Potters, made it private");
+  await ash.sees("Makers: made it private");
+  await ash.sees("Makers: renamed it to Potters");
 });
 
 test("a role keeps what was taken from it meanwhile, and a clash is asked about", async () => {

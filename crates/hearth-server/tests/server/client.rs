@@ -146,6 +146,7 @@ async fn pages_that_do_not_fit_one_reply_are_asked_for_again() {
                 replaces,
                 profile,
                 saw: None,
+                shuts: false,
             },
         );
         replaces = id;

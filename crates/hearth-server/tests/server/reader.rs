@@ -104,6 +104,7 @@ impl Client {
                 ..core.profile
             },
             saw: None,
+            shuts: false,
         };
         self.act(owner, group, action).await.1
     }

@@ -223,14 +223,51 @@ fn a_rejected_change_of_a_public_groups_about_stops_no_post_once_the_group_is_pr
     owner.ok(&["role", "give", group, "mod", &mo.did()]);
     mo.fresh(&["members", group]);
     dev.go_offline("home-a");
-    let about = mo.queue(&["group", "set", group, "--about", "Mondays"]);
-    let closing = mo.queue(&["group", "set", group, "--public", "false"]);
+    let about = mo.queue(&["group", "set", group, "--about", "Sundays"]);
+    let closing = mo.queue_whole_change_to_private(group);
     let post = mo.queue(&["post", group, "general", "between us"]);
-    owner.ok(&["group", "set", group, "--public", "false"]);
+    owner.ok(&["group", "set", group, "--public", "false", "--name", "Ours"]);
 
     dev.go_online("home-a");
     assert_eq!(mo.verdict(&post)["status"], "saved");
     for change in [about, closing] {
         assert_eq!(mo.verdict(&change)["status"], "rejected");
     }
+}
+
+#[test]
+fn a_change_to_private_that_a_carrier_brings_loses_to_no_other_change_of_the_profile() {
+    let mut dev = Dev::start();
+    let (mo, owner) = dev.members();
+    let (carrier, stranger) = (dev.add_home("carrier"), dev.add_home("stranger"));
+    let group = &owner.found_with(&[&mo, &carrier]);
+    owner.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
+    owner.ok(&["role", "give", group, "mod", &mo.did()]);
+    for member in [&mo, &carrier] {
+        member.fresh(&["members", group]);
+    }
+    ["home-a", "carrier"]
+        .iter()
+        .for_each(|it| dev.go_offline(it));
+    let set = ["group", "set", group, "--public", "false"];
+    mo.queue(&[&set[..], &["--open", "false", "--about", "Mondays"]].concat());
+    let post = mo.queue(&["post", group, "general", "between us"]);
+    mo.add_peer(&carrier);
+    dev.kill("home-a");
+    owner.ok(&["group", "set", group, "--about", "Fridays"]);
+
+    dev.go_online("carrier");
+    let show = || owner.fresh(&["group", "show", group]);
+    eventually("it is private", || show()["public"] == false);
+    assert_eq!(show()["about"], "Fridays");
+    dev.restart("home-a");
+    assert_eq!(mo.verdict(&post)["status"], "saved");
+    assert!(stranger.fails(&["read", group]).contains("private"));
+    let rejected = mo.ok(&["outbox", "--status", "rejected"]);
+    assert_eq!(rejected.column("edits", "reason"), ["conflict"]);
+    mo.ok(&["resend", &rejected["edits"][0].text("id"), "--yes"]);
+    assert_eq!(
+        [&show()["about"], &show()["public"]],
+        [&"Mondays".into(), &serde_json::json!(false)]
+    );
 }

@@ -282,7 +282,7 @@ fn a_moderator_outside_it_is_told_that_they_cannot_hide_a_post_there() {
             );
             dev.kill("node-1");
         }
-        let refusal = moderator.fails(&["hide", post, "--group", group, "--wait", "0"]);
+        let refusal = moderator.fails(&["hide", post, "--group", group]);
         assert!(
             refusal.contains("private channel that you are not in"),
             "{refusal}"

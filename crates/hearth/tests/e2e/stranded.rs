@@ -46,7 +46,7 @@ fn posts_wait_for_a_lost_change_to_private_on_every_device_and_for_no_other_prof
     // Its verdict comes with the group's closings.
     owner.post(other, "seen");
     dev.go_offline("home-a");
-    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    let private = owner.queue_whole_change_to_private(group);
     let mut posts = vec![write(&owner, group)];
     let about = owner.queue(&["group", "set", other, "--about", "Menders"]);
     let free = write(&owner, other);
@@ -126,9 +126,7 @@ fn posts_are_not_sent_if_the_lost_change_to_private_before_them_is_rejected() {
     let posts = groups.each_ref().map(|(group, moderator)| {
         moderator.ok(&["group", "set", group, "--about", "Menders"]);
         // Both change the About, so that this stays rejected.
-        owner.queue(&[
-            "group", "set", group, "--public", "false", "--about", "Ours",
-        ]);
+        owner.queue_whole_change_to_private(group);
         write(&owner, group)
     });
     ["home-b", "late"].iter().for_each(|home| dev.kill(home));
@@ -178,7 +176,7 @@ fn a_lost_change_to_private_holds_back_no_lost_post_that_was_written_before_it()
     dev.go_offline("home-a");
     let reply = |to: &String| owner.queue(&["post", group, "general", "hi", "--reply-to", to]);
     let earlier = parents.each_ref().map(reply);
-    let private = owner.queue(&["group", "set", group, "--public", "false"]);
+    let private = owner.queue_whole_change_to_private(group);
     let later = reply(&parents[0]);
     dev.lose_all_since_the_backup();
     dev.go_online("home-a");

@@ -56,6 +56,7 @@ fn another_devices_change_to_private_is_freed_from_its_slow_post() {
         replaces,
         profile,
         saw: None,
+        shuts: false,
     };
     let actions = [apart.writing("slow").action, private];
     let stored = actions.map(|it| store(&mut apart, &laptop(), Writing::new(it, 1)));

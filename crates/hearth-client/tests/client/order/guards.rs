@@ -17,6 +17,7 @@ fn private(world: &World) -> Action {
         replaces,
         profile,
         saw: None,
+        shuts: false,
     }
 }
 

@@ -116,6 +116,7 @@ fn no_post_overtakes_a_change_to_private_after_a_restart() {
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
         1,
     );

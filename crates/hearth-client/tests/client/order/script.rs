@@ -157,6 +157,7 @@ impl Script {
                     ..Profile::default()
                 },
                 saw: None,
+                shuts: false,
             },
             (39, ..) => door(
                 on,

@@ -56,6 +56,7 @@ fn private(replaces: EditId) -> Action {
         replaces,
         profile,
         saw: None,
+        shuts: false,
     }
 }
 

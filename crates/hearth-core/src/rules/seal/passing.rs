@@ -74,9 +74,8 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
         Action::Approve { on, .. } | Action::AssignRole { on, .. } => on,
         Action::Ban { on, .. } => !on,
         Action::SetDoor { approval, .. } => approval == Some(false),
-        Action::SetProfile { ref profile, .. } => {
-            profile.public && !old.public || profile.open && !old.open
-        }
+        Action::SetProfile { .. } => (action.profile_after(old))
+            .is_some_and(|new| new.public && !old.public || new.open && !old.open),
         Action::Found { .. }
         | Action::RequestJoin { .. }
         | Action::Leave { .. }
@@ -265,8 +264,9 @@ impl<L: Ledger> Case<'_, L> {
                 let old_ms = old.transpose()?.flatten().map_or(0, |it| it.until_ms);
                 self.end(until, lasts) > old_ms.max(self.now_ms)
             }
-            Action::SetProfile { ref profile, .. } => {
+            Action::SetProfile { .. } => {
                 let old = &self.core()?.profile;
+                let profile = action.profile_after(old).ok_or(Reason::WrongTarget)?;
                 let (old, new) = ((old.public, old.open), (profile.public, profile.open));
                 new != old && new.0 <= old.0 && new.1 <= old.1
             }

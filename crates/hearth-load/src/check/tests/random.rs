@@ -134,6 +134,7 @@ impl Crowd {
                         replaces,
                         profile,
                         saw: entrance,
+                        shuts: false,
                     },
                     Kind::Profile,
                     Some(founding),

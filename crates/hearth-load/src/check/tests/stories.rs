@@ -610,6 +610,7 @@ fn a_text_may_be_rejected_only_for_a_guard_of_its_own_that_leaves_a_reader_in() 
                     replaces,
                     profile,
                     saw: None,
+                    shuts: false,
                 },
             );
         }
@@ -670,6 +671,7 @@ fn a_device_that_has_been_told_of_a_failure_may_have_no_later_text_rejected_for_
             replaces,
             profile,
             saw: None,
+            shuts: false,
         },
     );
     world.write(&phone, post(channel, b"unaware"));

@@ -438,6 +438,7 @@ impl Writers {
             replaces,
             profile,
             saw: self.saw(some_entrance),
+            shuts: false,
         }
     }
 

@@ -153,6 +153,31 @@ impl Cli {
         self.expect(PENDING, args)
     }
 
+    /// Queues a change to private that sets the whole profile, so that it can lose or wait as earlier releases' could.
+    /// That is what is left of a change to private and to the About, once the edit that only shuts is abandoned.
+    #[track_caller]
+    pub(crate) fn queue_whole_change_to_private(&self, group: &str) -> Value {
+        let change = Change::SetProfile {
+            name: None,
+            about: Some("Mondays".into()),
+            public: Some(false),
+            open: None,
+            replaces: None,
+        };
+        let group = Some(group.into());
+        let edits = self
+            .api()
+            .call(&api::Write {
+                group: group.clone(),
+                change,
+            })
+            .unwrap()
+            .edits;
+        let change = Change::Abandon { edit: edits[0].id };
+        self.api().call(&api::Write { group, change }).unwrap();
+        serde_json::to_value(&edits[1]).unwrap()
+    }
+
     /// Runs a command that must fail, and returns its message.
     #[track_caller]
     pub(crate) fn fails(&self, args: &[&str]) -> String {

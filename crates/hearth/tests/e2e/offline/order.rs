@@ -86,7 +86,7 @@ fn a_post_that_was_retracted_does_not_put_its_devices_earlier_edits_behind_anoth
     let mut dev = Dev::start();
     let (a, phone, group) = &two_devices(&mut dev);
     dev.restart_offline("home-a");
-    let private = go_private_and_clash(a, group);
+    let private = a.queue_whole_change_to_private(group);
     dev.kill("home-a");
     dev.restart_offline("phone");
     let secret = phone.queue(&["post", group, "general", "secret"]);
@@ -103,13 +103,6 @@ fn a_post_that_was_retracted_does_not_put_its_devices_earlier_edits_behind_anoth
     assert!(private.is_some() && private < secret);
 }
 
-/// Queues a change to private that also changes the About. If it loses to another About, it stays rejected.
-fn go_private_and_clash(device: &Cli, group: &str) -> serde_json::Value {
-    device.queue(&[
-        "group", "set", group, "--public", "false", "--about", "Mondays",
-    ])
-}
-
 #[test]
 fn posts_are_not_sent_when_going_private_is_rejected_and_can_be_sent_again() {
     let mut dev = Dev::start();
@@ -118,7 +111,7 @@ fn posts_are_not_sent_when_going_private_is_rejected_and_can_be_sent_again() {
     a.queue(&["group", "set", group, "--about", "Fridays"]);
     dev.kill("home-a");
     dev.restart_offline("phone");
-    let private = go_private_and_clash(phone, group);
+    let private = phone.queue_whole_change_to_private(group);
     let first = phone.queue(&["post", group, "general", "first"]);
     dev.restart_offline("home-a");
     sync(phone);
@@ -153,7 +146,7 @@ fn nor_is_one_that_a_device_is_handed_after_it_has_heard_of_that_rejection() {
     phone.ok(&["group", "set", group, "--about", "Fridays"]);
     dev.kill("phone");
     dev.restart_offline("home-a");
-    let private = go_private_and_clash(a, group);
+    let private = a.queue_whole_change_to_private(group);
     dev.restart_offline("phone");
     sync(phone);
     dev.kill("phone");
@@ -240,7 +233,9 @@ fn behind_a_lost_conflict(is_public: bool) -> [serde_json::Value; 2] {
     set(is_public);
     dev.kill("home-a");
     dev.restart_offline("phone");
-    phone.queue(&["group", "set", group, "--public", "false"]);
+    phone.queue(&[
+        "group", "set", group, "--public", "false", "--about", "Mondays",
+    ]);
     let secret = phone.queue(&["post", group, "general", "secret"]);
     let pin = phone.queue(&["pin", &secret.text("uri")]);
     dev.go_online("phone");
@@ -265,7 +260,7 @@ fn a_restart_stops_no_post_that_was_written_after_that_rejection_was_known() {
     a.ok(&["group", "set", group, "--about", "Fridays"]);
     dev.kill("home-a");
     dev.restart_offline("phone");
-    let private = go_private_and_clash(phone, group);
+    let private = phone.queue_whole_change_to_private(group);
     dev.restart_offline("home-a");
     sync(phone);
     dev.kill("phone");

@@ -78,7 +78,9 @@ impl Contest {
             own.is_none_or(|it| it.value.is_stricter(&later.value))
         };
         self.in_the_log().any(|it| {
-            it.stamp.follows(edit) && !(it.stamp.may_feign_following(edit) && may_loosen(it))
+            !matches!(it.value, Value::Private(_))
+                && it.stamp.follows(edit)
+                && !(it.stamp.may_feign_following(edit) && may_loosen(it))
         })
     }
 

@@ -21,7 +21,8 @@ pub(in crate::rules::returning) enum Value {
     Name(String),
     Owner(Did),
     Profile(Profile),
-    /// A profile of which a closing tells only that it is private, and whether it is open.
+    /// That the profile is private, and whether it may be open. A closing tells no more, and an edit that only
+    /// shuts sets no more. It narrows the other values, and replaces none.
     Private(bool),
     Role(RoleSpec),
     /// In the list with this spelling, below this post.
@@ -59,6 +60,11 @@ impl Value {
             Action::LimitChannel {
                 read_only, slow, ..
             } => return [read_only.map(Self::Forbids), slow.map(Self::Slow)],
+            Action::SetProfile {
+                ref profile,
+                shuts: true,
+                ..
+            } => Self::Private(profile.open),
             Action::SetProfile { ref profile, .. } => Self::Profile(profile.clone()),
             Action::HandOver { member } => Self::Owner(member),
             Action::Join { .. } | Action::Approve { on: true, .. } => stands(Standing::Active),
