@@ -87,7 +87,6 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .member(|app, me, _: ListPeers| async move { app.peers.list_peers(&me).await })
         .member(|app, me, _: SyncPeers| async move { app.peers.sync_peers(&me).await })
         .member(|app, me, it: AwaitDevices| async move { app.peers.await_devices(&me, it).await })
-        .member(|app, me, it: WriteOnce| async move { app.writes.write(&me, it).await })
         .member(|app, me, it: Resend| async move { app.writes.resend(&me, it).await })
         .member(|app, me, it: RetractAll| async move { app.owning.retract_all(&me, it).await })
         .member(|app, me, it: Settle| async move { app.writes.settle(&me, it).await })
@@ -127,6 +126,7 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .view(|app, me, it: SearchPosts| async move { app.search.search_posts(&me, it).await })
         .view(|app, me, it: Read| async move { app.views.read(&me, it).await });
     (routes.0.route(&path::<Follow>(), post(follow)))
+        .route(&path::<WriteOnce>(), post(write))
         .route(&path::<BackUp>(), post(back_up))
         .fallback(async || no_such_method())
         .layer(middleware::from_fn_with_state(
@@ -231,6 +231,20 @@ async fn follow(State(app): State<Arc<App>>, request: Request) -> Result<Respons
         Body::from_stream(lines),
     )
         .into_response())
+}
+
+/// Whatever a member's token posts is marked as a bot's.
+async fn write(State(app): State<Arc<App>>, request: Request) -> Result<Response, Error> {
+    let has_token = request.extensions().get::<AppToken>().is_some();
+    let (named, mut input) = parse::<WriteOnce>(request).await?;
+    if let Change::Post { bot, .. } = &mut input.change {
+        *bot |= has_token;
+    }
+    let written = to_its_end(async move {
+        let member = app.members.member(named.as_deref()).await?;
+        app.writes.write(&member, input).await
+    });
+    Ok(json(StatusCode::OK, &written.await?))
 }
 
 async fn back_up(State(app): State<Arc<App>>, request: Request) -> Result<Response, Error> {

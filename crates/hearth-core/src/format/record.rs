@@ -28,6 +28,9 @@ pub struct Record {
     /// Whether its owner forbids others to keep it. A frame has no other way to say so.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub uncacheable: bool,
+    /// Whether a program wrote the post, by its owner's own word.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bot: bool,
 }
 
 impl Record {
@@ -39,6 +42,7 @@ impl Record {
             text,
             attachments: Vec::new(),
             uncacheable: false,
+            bot: false,
         }
     }
 
@@ -64,6 +68,12 @@ impl Record {
         // One that seems to say so and cannot be decoded is taken at its word.
         WORD.find(body).is_some()
             && cbor::decode::<AnyRecord>(body).map_or(true, |record| record.uncacheable)
+    }
+
+    /// Whether a body says that a [`bot`](Self::bot) wrote it. Only one that holds that word is decoded.
+    pub fn is_bots(body: &[u8]) -> bool {
+        static WORD: LazyLock<Finder> = LazyLock::new(|| Finder::new(b"bot\xf5"));
+        WORD.find(body).is_some() && Self::read(body).is_some_and(|record| record.bot)
     }
 
     /// What pins each part of each of a body's attachments, in order.

@@ -110,7 +110,7 @@ impl Withdrawals {
     pub fn apply(&self, entry: &mut NewEntry, checked: Seq) {
         if !self.allows(entry.uri, entry.seq.max(checked)) {
             entry.text_missing |= self.doubts(entry, checked);
-            (entry.text, entry.attachments) = (None, Vec::new());
+            (entry.text, entry.attachments, entry.bot) = (None, Vec::new(), false);
         }
     }
 

@@ -366,6 +366,9 @@ pub struct Post {
     pub text: Option<String>,
     /// Its attachments, if it is available.
     pub attachments: Vec<FileInfo>,
+    /// Whether it is available, and says that a program wrote it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bot: bool,
     /// Its owner.
     pub author: Did,
     /// Its owner's display name.
@@ -489,6 +492,9 @@ pub struct NewEntry {
     pub text_missing: bool,
     /// The attachments that go with that text.
     pub attachments: Vec<FileInfo>,
+    /// Whether that text says that a program wrote it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bot: bool,
     /// What its author did, in words.
     pub summary: String,
     /// What it changes, in the terms of the protocol.
@@ -567,6 +573,7 @@ impl NewEntry {
                 _ => None,
             },
             uri: post.map(|post| PostUri { owner, post }),
+            bot: false,
             subject: None,
             text: None,
             text_missing: false,

@@ -146,13 +146,16 @@ pub enum Change {
     },
     /// Tells the group's moderators, and nobody else, what is wrong with a post.
     Report { post: PostUri, reason: String },
-    /// Posts. `uncached` forbids other servers to keep the text and the files.
+    /// Posts. `uncached` forbids other servers to keep the text and the files. `bot` gives the post and its
+    /// revisions a badge, as a member's token always does.
     Post {
         channel: String,
         text: String,
         parent: Option<PostUri>,
         #[serde(default)]
         uncached: bool,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        bot: bool,
         #[serde(default)]
         files: Vec<File>,
     },

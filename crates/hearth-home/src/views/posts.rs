@@ -251,6 +251,7 @@ fn post(view: PostView, names: &Names) -> Post {
         withheld: view.withheld,
         text: view.body.as_deref().and_then(text_of),
         attachments: FileInfo::all_of(view.body.as_deref()),
+        bot: view.body.as_deref().is_some_and(Record::is_bots),
         author: view.uri.owner,
         name: names.get(&view.uri.owner).cloned(),
         cid: view.cid,

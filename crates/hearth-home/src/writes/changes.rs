@@ -139,9 +139,13 @@ impl Writes {
                 text,
                 parent,
                 uncached,
+                bot,
                 files,
             } => {
-                let matter = Matter::new(text, files, uncached)?;
+                let matter = Matter {
+                    bot,
+                    ..Matter::new(text, files, uncached)?
+                };
                 let name = named.insert(channel);
                 // Looking it up again would wait for the disk, which may be syncing verdicts.
                 let (log, channel) = match turn.iter().find_map(|it| it.channel_named(group, name))

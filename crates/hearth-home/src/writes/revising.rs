@@ -163,6 +163,7 @@ impl Writes {
             let matter = record.map_or_else(Matter::default, |record| Matter {
                 attachments: record.attachments,
                 uncached: record.uncacheable,
+                bot: record.bot,
                 ..Matter::default()
             });
             self.with_parts(member, group, version, matter).await

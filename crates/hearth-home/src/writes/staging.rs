@@ -102,6 +102,7 @@ mod tests {
         refusing.await.unwrap();
         let post = |(group, text): (GroupId, &'static str)| {
             let change = Change::Post {
+                bot: false,
                 channel: "general".into(),
                 text: text.into(),
                 parent: None,

@@ -147,6 +147,7 @@ pub(super) struct Matter {
     pub(super) attachments: Vec<Attachment>,
     pub(super) parts: Vec<Blob>,
     pub(super) uncached: bool,
+    pub(super) bot: bool,
 }
 
 /// An edit, and the parts of its record's attachments.
@@ -162,6 +163,7 @@ impl Matter {
             attachments,
             parts: parts.concat(),
             uncached,
+            bot: false,
         })
     }
 
@@ -183,6 +185,7 @@ impl Matter {
             attachments: record.attachments,
             parts,
             uncached: body.uncached,
+            bot: record.bot,
         }))
     }
 
@@ -197,6 +200,7 @@ impl Matter {
         let record = Record {
             attachments: self.attachments,
             uncacheable: self.uncached,
+            bot: self.bot,
             ..Record::post(self.text, Salt(rand::random()))
         };
         Ok((with_body(&record, self.uncached, action)?, self.parts))

@@ -49,6 +49,7 @@ export function handleActions() {
   on("click", "[data-adjust]", (button) => adjust(button.dataset.adjust ?? ""));
   on("click", "[data-adjust^='from=']", (button) => button.closest(".sheet")?.scrollTo(0, 0));
   on("click", "[data-copy]", (button) => copy(button.dataset.copy ?? ""));
+  on("click", "[data-link]", (button) => copy(`${location.origin}/${button.dataset.link}`));
   on("click", "#take-links", () => {
     navigator.registerProtocolHandler("web+hearth", "/#page=groups&invite=%s");
   });

@@ -73,6 +73,7 @@ impl Home {
 
 fn post(text: &str) -> Change {
     Change::Post {
+        bot: false,
         channel: "general".into(),
         text: text.into(),
         parent: None,

@@ -113,6 +113,7 @@ fn make_group(a: &Client, b: &Client) -> Result<String> {
     };
     let group = save(a, None, Change::Found { profile })?.group.to_string();
     let post = |text: &str, parent| Change::Post {
+        bot: false,
         channel: "general".into(),
         text: text.into(),
         parent,

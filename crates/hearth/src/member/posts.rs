@@ -47,6 +47,9 @@ pub(crate) enum Command {
         /// Forbid group servers to keep the text and files. They can then be read only while you are online
         #[arg(long)]
         no_cache: bool,
+        /// Give the post a badge that says that a program wrote it
+        #[arg(long)]
+        bot: bool,
         /// Attach a file. A post takes up to 4, of 5 MiB together
         #[arg(long, value_name = "FILE")]
         attach: Vec<PathBuf>,
@@ -109,6 +112,7 @@ impl Command {
                 text,
                 reply_to,
                 no_cache,
+                bot,
                 attach,
                 keep_metadata,
             } => {
@@ -120,6 +124,7 @@ impl Command {
                         text,
                         parent,
                         uncached,
+                        bot,
                         files: attachments::read_all(&attach, keep_metadata)?,
                     },
                 )

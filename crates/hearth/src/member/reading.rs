@@ -170,6 +170,9 @@ pub(super) fn show_post(post: &Post) -> io::Result<()> {
     if let Some(parent) = post.parent {
         heading += &format!(", answering [{parent}]");
     }
+    if post.bot {
+        heading += ", by a bot";
+    }
     if post.revised {
         heading += ", revised";
     }
@@ -275,7 +278,8 @@ fn show_update(update: &Update) -> io::Result<()> {
 
 fn show_content(entry: &NewEntry) -> io::Result<()> {
     if let Some(uri) = entry.uri {
-        output::line(format!("  {uri}"))?;
+        let mark = if entry.bot { ", by a bot" } else { "" };
+        output::line(format!("  {uri}{mark}"))?;
     }
     output::quote(entry.text.as_deref().unwrap_or_default())?;
     attachments::show(&entry.attachments)

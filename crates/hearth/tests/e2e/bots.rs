@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::harness::{Cli, Dev, Fields, agent, post};
 
 /// The lines of `follow --after`, until it says that it has caught up.
-fn catch_up(bot: &Cli, group: &str, after: &Value) -> Vec<Value> {
+pub(crate) fn catch_up(bot: &Cli, group: &str, after: &Value) -> Vec<Value> {
     let args = ["follow", group, "--json", "--after", &after.to_string()];
     let mut follower = bot.command(&args).spawn().unwrap();
     let lines = BufReader::new(follower.stdout.take().unwrap()).lines();

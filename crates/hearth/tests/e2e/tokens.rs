@@ -209,3 +209,29 @@ fn the_example_bot_replies_and_welcomes() {
     bob.ok(&["join", group]);
     eventually("it welcomes", || has("Welcome!"));
 }
+
+#[test]
+fn what_a_token_posts_is_marked_as_a_bots_for_every_reader_and_stays_so() {
+    let dev = Dev::start();
+    let (ann, bob) = dev.members();
+    let group = &ann.found_with(&[&bob]);
+    let program = Program::of(&ann, &["--group", group]);
+    let post = json!({"channel": "general", "text": "beep", "bot": false});
+    let written = program.ok("write", json!({"change": {"post": post}}));
+    ann.ok(&["revise", &written["edits"][0].text("uri"), "boop"]);
+    ann.ok(&["post", group, "general", "by a script", "--bot"]);
+    ann.post(group, "by hand, about a bot");
+
+    let read = bob.fresh(&["read", group]);
+    assert_eq!(read.column("posts", "text")[0], "boop");
+    let posts = read["posts"].as_array().unwrap().iter();
+    assert!(posts.map(|it| it["bot"] == true).eq([true, true, false]));
+    assert_eq!(
+        bob.run(&["read", group]).out.matches(", by a bot").count(),
+        2
+    );
+    let after = (read["posts"][1]["seq"].as_u64().unwrap() - 1).into();
+    let lines = crate::bots::catch_up(&bob, group, &after);
+    let entries = lines.iter().filter(|it| it["event"] == "entry");
+    assert!(entries.map(|it| it["bot"] == true).eq([true, false]));
+}

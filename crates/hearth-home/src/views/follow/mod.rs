@@ -511,6 +511,7 @@ fn shown(view: &View, entry: &Entry, body: Option<&Blob>) -> Box<NewEntry> {
         channel_id: channel.map(|channel| channel.id),
         text: body.and_then(text_of),
         attachments: FileInfo::all_of(body),
+        bot: body.is_some_and(hearth_core::Record::is_bots),
         summary: deed(view, entry, None),
         ..NewEntry::of(entry)
     })

@@ -66,6 +66,21 @@ pub(in crate::web) struct Group<'a> {
 }
 
 impl Look<'_> {
+    /// Reads a group's view, if the member may still see it.
+    pub(in crate::web) fn view_of<T>(
+        &self,
+        group: GroupId,
+        read: impl FnOnce(&View) -> Option<T>,
+    ) -> Option<T> {
+        read(self.app.link.lock().view_for(group, &self.me.did)?)
+    }
+
+    /// Whether the member follows a group or a private channel, and has not been refused it.
+    pub(in crate::web) fn is_seated_in(&self, group: GroupId) -> bool {
+        let mut link = self.app.link.lock();
+        link.seat(group, &self.me.did).is_some_and(|it| !it.refused)
+    }
+
     /// Someone's display name in a group, or else their tag.
     pub(in crate::web) fn name_in(&self, group: GroupId, did: &Did) -> String {
         let mut link = self.app.link.lock();
@@ -186,8 +201,7 @@ impl Look<'_> {
 impl Group<'_> {
     /// Reads the view, if the member may still see it.
     pub(in crate::web) fn view<T>(&self, read: impl FnOnce(&View) -> Option<T>) -> Option<T> {
-        let mut link = self.look.app.link.lock();
-        read(link.view_for(self.id, &self.look.me.did)?)
+        self.look.view_of(self.id, read)
     }
 
     /// Whether these pages are held. If not, they are asked for.

@@ -181,6 +181,7 @@ impl Group<'_> {
             };
             if !matches!(body, Body::Text(_)) {
                 post.attachments.clear();
+                post.bot = false;
             }
             let mut given = self.given(channel, &post).unwrap_or_default();
             self.react_ahead(&mut post, &mut given);

@@ -1,5 +1,5 @@
-//! Members' Markdown. Tags that they write stay text, a link leads only to the web, to mail or to an
-//! invite, and an image is a link, so that showing a post makes no request to anyone.
+//! Members' Markdown. Tags that they write stay text, a link leads only to the web, to mail, to an
+//! invite or to one of the reader's channels, and an image is a link, so that showing a post makes no request to anyone.
 //!
 //! Only the signs of markup that is shown are left out. Whatever else a parser would swallow, such as
 //! the address of a link that is not allowed, is shown as it was written.
@@ -9,10 +9,12 @@ use std::ops::Range;
 use linkify::{LinkFinder, LinkKind};
 use maud::{Markup, PreEscaped, html};
 use pulldown_cmark::{
-    CodeBlockKind, Event, HeadingLevel, LinkType, Options, Parser, Tag, TagEnd, TextMergeStream,
+    Alignment, CodeBlockKind, Event, HeadingLevel, LinkType, Options, Parser, Tag, TagEnd,
 };
 
 use super::masking::{addresses, mask, unmask};
+use super::places::Places;
+use super::spoilers::{self, CLOSING, OPENING};
 use crate::web::place::{Page, Place};
 
 /// How deep quotes, lists and emphasis nest. Deeper ones are shown as they were written.
@@ -20,17 +22,20 @@ const DEPTH: usize = 12;
 /// What [`prose`] has for all that is not.
 pub(in crate::web) const GAP: char = '\u{fffc}';
 
-pub(in crate::web) fn markdown(text: &str) -> Markup {
+pub(in crate::web) fn markdown(places: &impl Places, text: &str) -> Markup {
     let masked = mask(text);
     let mut literal = 0;
-    let safe = TextMergeStream::new(events(&masked).into_iter()).map(|event| {
+    let safe = spoilers::mark(events(&masked)).into_iter().map(|event| {
         literal += literal_change(&event);
         match event {
             Event::Start(Tag::Link { dest_url, .. }) => {
-                let empty = link(&dest_url, "").unwrap_or_default();
+                let empty = places
+                    .link(&dest_url, "")
+                    .or_else(|| link(&dest_url, ""))
+                    .unwrap_or_default();
                 Event::InlineHtml(empty.0.trim_end_matches("</a>").to_owned().into())
             }
-            Event::Text(text) if literal == 0 => Event::Html(linked(&text).0.into()),
+            Event::Text(text) if literal == 0 => Event::Html(linked(places, &text).0.into()),
             event => event,
         }
     });
@@ -39,14 +44,24 @@ pub(in crate::web) fn markdown(text: &str) -> Markup {
     PreEscaped(html)
 }
 
-/// A text on one line, without its markup.
+/// A text on one line, without its markup or its spoilers.
 pub(in crate::web) fn plain(text: &str) -> String {
     let masked = mask(text);
-    let words = events(&masked).into_iter().map(|event| match event {
-        Event::Text(text) | Event::Code(text) => text,
-        Event::HardBreak | Event::End(TagEnd::Paragraph | TagEnd::Item) => " ".into(),
-        _ => "".into(),
-    });
+    let mut is_hidden = false;
+    let words = spoilers::mark(events(&masked))
+        .into_iter()
+        .map(|event| match event {
+            Event::InlineHtml(html) if [OPENING, CLOSING].contains(&&*html) => {
+                is_hidden = !is_hidden;
+                if is_hidden { "(spoiler)" } else { "" }.into()
+            }
+            _ if is_hidden => "".into(),
+            Event::Text(text) | Event::Code(text) => text,
+            Event::HardBreak | Event::End(TagEnd::Paragraph | TagEnd::Item | TagEnd::TableCell) => {
+                " ".into()
+            }
+            _ => "".into(),
+        });
     words.fold(String::new(), |line, words| line + &words)
 }
 
@@ -80,7 +95,7 @@ pub(in crate::web) fn prose(text: &str) -> String {
 }
 
 /// 1 where a link or a block of code begins, and -1 where one ends.
-fn literal_change(event: &Event) -> i32 {
+pub(super) fn literal_change(event: &Event) -> i32 {
     match event {
         Event::Start(Tag::Link { .. } | Tag::CodeBlock(_)) => 1,
         Event::End(TagEnd::Link | TagEnd::CodeBlock) => -1,
@@ -94,7 +109,11 @@ fn literal_change(event: &Event) -> i32 {
     reason = "the ranges come from parsing the same text"
 )]
 fn events(masked: &str) -> Vec<Event<'_>> {
-    let mut parsed = Parser::new_ext(masked, Options::ENABLE_STRIKETHROUGH).into_offset_iter();
+    let mut parsed = Parser::new_ext(
+        masked,
+        Options::ENABLE_STRIKETHROUGH | Options::ENABLE_TABLES,
+    )
+    .into_offset_iter();
     // What closes each element that is open.
     let (mut safe, mut open) = (Vec::new(), Vec::<Vec<Event>>::new());
     while let Some((event, range)) = parsed.next() {
@@ -241,6 +260,11 @@ fn element<'a>(
             let opening = Event::Html(format!("<li value=\"{number}\">").into());
             return Some((vec![opening], vec![Event::End(TagEnd::Item)]));
         }
+        // An alignment would be an inline style, which the page forbids.
+        Tag::Table(columns) if source.lines().all(|it| cells_in(it) == columns.len()) => {
+            Tag::Table(vec![Alignment::None; columns.len()])
+        }
+        Tag::TableHead | Tag::TableRow | Tag::TableCell => tag,
         Tag::HtmlBlock => Tag::Paragraph,
         Tag::Paragraph | Tag::BlockQuote(_) | Tag::List(_) | Tag::Item => tag,
         Tag::Emphasis | Tag::Strong | Tag::Strikethrough => tag,
@@ -251,17 +275,25 @@ fn element<'a>(
     Some((before, after))
 }
 
+/// A parser drops the cells of a row that its table has no columns for, so they are counted first.
+fn cells_in(row: &str) -> usize {
+    let row = row.trim();
+    let row = row.strip_prefix('|').unwrap_or(row);
+    row.strip_suffix('|').unwrap_or(row).split('|').count()
+}
+
 fn number_of(item: &str) -> Option<u32> {
     item.trim_start().split(['.', ')']).next()?.parse().ok()
 }
 
-/// A text with its bare addresses as links.
-fn linked(text: &str) -> Markup {
+/// A text with its bare addresses and the names of channels as links.
+fn linked(places: &impl Places, text: &str) -> Markup {
     let mut finder = LinkFinder::new();
     html! {
         @for span in finder.kinds(&[LinkKind::Url]).spans(text) {
             @let text = span.as_str();
-            @if let Some(link) = span.kind().and_then(|_| link(text, text)) { (link) } @else { (text) }
+            @if let Some(link) = span.kind().and_then(|_| places.link(text, text).or_else(|| link(text, text))) { (link) }
+            @else { (places.with_channels(text)) }
         }
     }
 }
@@ -288,6 +320,74 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    /// A reader whose only group has the channel `general`.
+    struct Reader;
+
+    const GROUP: &str = "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa";
+
+    impl Places for Reader {
+        fn channel(&self, name: &str) -> Option<Place> {
+            (name == "general").then(|| Place::channel(GROUP.parse().unwrap(), None))
+        }
+
+        fn has(&self, group: hearth_core::GroupId) -> bool {
+            group.to_string() == GROUP
+        }
+    }
+
+    fn markdown(text: &str) -> Markup {
+        super::markdown(&Reader, text)
+    }
+
+    #[test]
+    fn a_table_is_drawn_only_if_no_cell_would_be_lost() {
+        let html = markdown("| a | b |\n|--:|---|\n| *c* | d |").0;
+        assert!(
+            html.contains("<th>a</th>") && html.contains("<td><em>c</em></td>"),
+            "{html}"
+        );
+        let html = markdown("a | b\n--|--\nc | d | lost").0;
+        assert!(
+            !html.contains("<table") && html.contains("d | lost"),
+            "{html}"
+        );
+    }
+
+    #[test]
+    fn a_spoiler_is_hidden_whole_also_from_a_quote() {
+        let text = "a ||it was **him**|| b ||c||";
+        let hidden =
+            format!("a {OPENING}it was <strong>him</strong>{CLOSING} b {OPENING}c{CLOSING}");
+        assert!(markdown(text).0.contains(&hidden), "{}", markdown(text).0);
+        assert_eq!(plain(text).trim(), "a (spoiler) b (spoiler)");
+        for text in [
+            "a || b || c",
+            "`||a||`",
+            "    ||a||",
+            "||a\n\nb||",
+            "*||a* b||",
+            "||||",
+            "||a",
+        ] {
+            assert!(!markdown(text).0.contains(OPENING), "{text}");
+        }
+    }
+
+    #[test]
+    fn only_the_readers_own_channels_and_posts_are_links_within_the_app() {
+        let own = format!("<a href=\"#group={GROUP}");
+        let html = markdown("(#general), #other a#general `#general` https://a.org/#general").0;
+        assert!(html.contains(&format!("({own}\">#general</a>),")), "{html}");
+        assert_eq!(html.matches(&own).count(), 1, "{html}");
+        let html = markdown(&format!(
+            "http://127.0.0.1:9/#group={GROUP}&at=3&key=x&dialog=invite"
+        ))
+        .0;
+        assert!(html.contains(&format!("{own}&amp;at=3\">")), "{html}");
+        let other = format!("https://a.org/#group={}", GROUP.replace('a', "b"));
+        assert!(markdown(&other).0.contains(&format!("href=\"{other}\"")));
+    }
 
     #[test]
     fn markup_is_rendered() {

@@ -6,7 +6,9 @@ mod drawn;
 pub(super) mod files;
 mod markdown;
 mod masking;
+mod places;
 pub(super) mod post;
+mod spoilers;
 pub(super) mod unsent;
 
 use std::hash::{DefaultHasher, Hash, Hasher};

@@ -50,7 +50,7 @@ impl<'a> Posts<'a> {
         let (group, post, me) = (self.group, &shown.post, self.group.look.me.did);
         let id = format!("{}-{}", self.pane, post.uri.post);
         let follows = previous.is_some_and(|previous| {
-            previous.post.author == post.author
+            (previous.post.author, previous.post.bot) == (post.author, post.bot)
                 && post.time.saturating_sub(previous.post.time) < PAUSE_MS
                 && parent.is_none()
         });
@@ -76,9 +76,9 @@ impl<'a> Posts<'a> {
                     @if follows {
                         (state)
                         button hidden type="button" aria-keyshortcuts="p" data-adjust={ "dialog=member&member=" (post.author) } {}
-                    } @else { (header(group, &post.author, post.time, state)) }
+                    } @else { (header(group, (&post.author, post.bot), post.time, state)) }
                     (body(group, shown, self.pane))
-                    @for edit in self.changes_to(shown) { (unsent::change(edit)) }
+                    @for edit in self.changes_to(shown) { (unsent::change(group, edit)) }
                     @for action in group.pending(Subject::Made(post.uri.post)) {
                         @if self.changes_to(shown).all(|it| it.action != *action) { (unsent::mark(group, action)) }
                     }
@@ -122,7 +122,7 @@ pub(in crate::web) fn excerpt(group: &Group, shown: &Shown, more: Markup) -> Mar
         article.post id={ "excerpt-" (post.uri.post) } tabindex="-1" {
             (avatar(post.author, &group.name(&post.author)))
             div.content {
-                (header(group, &post.author, post.time, html! {}))
+                (header(group, (&post.author, post.bot), post.time, html! {}))
                 (body(group, shown, "list"))
                 (unsent::marks(group, Subject::Made(post.uri.post)))
                 div.marks {
@@ -136,8 +136,17 @@ pub(in crate::web) fn excerpt(group: &Group, shown: &Shown, more: Markup) -> Mar
     }
 }
 
-pub(super) fn header(group: &Group, author: &Did, time_ms: u64, state: Markup) -> Markup {
-    html! { header { (person(group, author)) small { (time(time_ms)) } (state) } }
+fn bot(is_bots: bool) -> Markup {
+    html! { @if is_bots { " " span.office.bot title="A program wrote this" { "bot" } } }
+}
+
+pub(super) fn header(
+    group: &Group,
+    (author, is_bots): (&Did, bool),
+    time_ms: u64,
+    state: Markup,
+) -> Markup {
+    html! { header { (person(group, author)) (bot(is_bots)) small { (time(time_ms)) } (state) } }
 }
 
 /// The start of a text, and whether that is all of it.
@@ -155,7 +164,7 @@ fn body(group: &Group, shown: &Shown, pane: &str) -> Markup {
         return html! { p class={ "placeholder " (class) } { (icon(symbol)) (words) } };
     };
     html! {
-        div.text dir="auto" { (markdown(text)) }
+        div.text dir="auto" { (markdown(group, text)) }
         @if !whole {
             button.replies type="button"
                 data-adjust=(dialog_on("post", shown)) { "Read all" }
@@ -201,12 +210,17 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
 
 #[expect(clippy::string_slice, reason = "it is cut between letters")]
 fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
-    let start = |text: &str| plain(&text[..text.floor_char_boundary(QUOTED_BYTES)]);
+    let start = |text: &str| {
+        // A spoiler is known only by its end.
+        let words = plain(clipped(text).0);
+        words[..words.floor_char_boundary(QUOTED_BYTES)].to_owned()
+    };
     html! {
         a.quote href=(here.thread(parent.post.index).href()) tabindex="-1" {
             (icon("reply"))
             b.clip { bdi { (group.name(&parent.post.author)) } }
             (office(group, &parent.post.author))
+            (bot(parent.post.bot))
             @match parent.text() {
                 Some("") => i.clip { @for file in &parent.post.attachments { bdi { (file.name) } " " } },
                 Some(text) => span.clip dir="auto" { (start(text)) },

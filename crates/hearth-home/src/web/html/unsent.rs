@@ -34,8 +34,8 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
         article.post.unsent id=(id) tabindex="-1" {
             (avatar(me, &group.name(&me)))
             div.content {
-                (header(group, &me, edit.state.id.created_us() / 1000, state))
-                div.text dir="auto" { (markdown(clipped(text).0)) }
+                (header(group, (&me, false), edit.state.id.created_us() / 1000, state))
+                div.text dir="auto" { (markdown(group, clipped(text).0)) }
                 (read_all(edit))
                 (files::listed(edit))
                 @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
@@ -46,11 +46,11 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
 }
 
 /// A revision or a reaction that is not saved, under its post.
-pub(super) fn change(edit: &OwnEdit) -> Markup {
+pub(super) fn change(group: &Group, edit: &OwnEdit) -> Markup {
     html! {
         div.unhurried[edit.state.status == Status::Pending] {
             div.row { small { (what(edit)) } (state(edit.state.status, None)) }
-            @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(clipped(text).0)) } }
+            @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(group, clipped(text).0)) } }
             (read_all(edit))
             @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
         }

@@ -66,6 +66,7 @@ fn join(group: &Group) -> Markup {
 
 fn form(group: &Group, channel: &Channel, parent: Option<PostUri>) -> Markup {
     let post = Change::Post {
+        bot: false,
         channel: channel.id.to_string(),
         text: String::new(),
         parent,

@@ -284,6 +284,7 @@ impl Cli {
 pub(crate) fn post(group: &str, text: &str) -> api::Write {
     let (channel, text) = ("general".into(), text.into());
     let change = Change::Post {
+        bot: false,
         channel,
         text,
         parent: None,

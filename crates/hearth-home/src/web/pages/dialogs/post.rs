@@ -9,7 +9,7 @@ use crate::api::Change;
 use crate::web::gather::{Body, Group, Look, Shown};
 use crate::web::html::post::react;
 use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
-use crate::web::place::Dialog;
+use crate::web::place::{Dialog, Place};
 use crate::web::questions::RETRACT;
 use crate::writes::reports::REASON_LETTERS;
 
@@ -120,9 +120,12 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
     let hidden = shown.body == Body::Hidden;
     let content = html! {
         small { "Entry " (shown.post.seq) " of the group's log, " (time(shown.post.time)) }
-        @if let Some(text) = shown.text() { div.text dir="auto" { (markdown(text)) } }
+        @if let Some(text) = shown.text() { div.text dir="auto" { (markdown(group, text)) } }
         div {
             button.item type="button" data-copy=(post) autofocus { (icon("link")) "Copy its address" }
+            button.item type="button" data-link=(Place::channel(group.id, Some(shown.channel)).at(shown.post.index).href()) {
+                (icon("link")) "Copy a link to it"
+            }
             button.item type="button" data-adjust={ "dialog=member&member=" (post.owner) } { (icon("people")) "Show its author" }
             @if hidden && group.core.hides(&post.owner).is_some() {
                 p.muted { "Its author was banned with all their posts hidden. It cannot be shown until that ban is lifted." }
