@@ -33,3 +33,12 @@ The test takes the list of methods from the OpenAPI file, and so tries new ones 
 ## Plain fields
 
 `parent` needs the parent's page, as a reaction's `subject` does, and uses the same lookup. An author's display name was left out, since it would cost a page for every entry.
+
+## The badge
+
+| Where the mark goes | For | Against |
+|---|---|---|
+| On the member, by a new kind of edit or a role | One mark covers all their posts. | A member's own script and their own words would look alike, and a new kind of edit must be ranked after a loss. |
+| **In the post's record** | No change to the log or the rules. It is erased with the text. | It is the author's own word, and a post without its text has no badge. |
+
+The server sets it for whatever a member's token posts, so a bot that was written before the badge has it too. Nothing can force it on someone who runs their own server.

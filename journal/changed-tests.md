@@ -299,3 +299,15 @@ A reviewer who wrote none of them read these, and ran nothing.
 | `texts_outlast_an_outage_a_dead_line_and_time_offline` stood for a dead line with `Frozen` servers, whose machines accept connections. It now uses `OutOfReach`, which accepts none. The rule for frozen servers was [reversed](bugs/starved-relay-keeps-text-alive.md#the-third-fix), and `servers_too_starved_to_speak_keep_no_text_alive` demands the opposite of the old case. | It no longer demands that texts outlast a frozen server. |
 | The client's mock world sends `#cutOff` after a poll that it cannot confirm, as servers now do. `an_outage_is_reported_to_a_client_that_only_polls` checks that of a real node and relay. | No |
 | The server tests' `Reader` passes over `#slow` and `#cutOff`, as it did over `#late` and `#unserved`. Three tests of polls had failed on a `#slow`, on a machine with a load of 230. | A needless `#slow` or `#cutOff` no longer fails those tests. |
+
+## A change to private no longer loses a conflict
+
+It is now [an edit that only shuts](bugs/lost-conflict-leaves-group-public.md), so tests that needed it to lose, or to wait for a lost version, had to get there by another way. Their assertions are the same, except where this says otherwise.
+
+| Tests | Change |
+|---|---|
+| Four in `offline::order`, three in `stranded`, and one in `private` | They abandon the edit that shuts, which leaves the whole change to private that they had before. |
+| `offline::order::behind_a_lost_conflict` | The change also sets the About, so that a part of it is still rejected. |
+| `conflicts.test.js`, a post that was meant for a private group | The change fails because its author has lost their role. Its two edits are sent again one by one, and the About is checked too. |
+| `forms.test.js`, going public | The audit log has two lines for a change to private with a new name, where it had one. |
+| The outside checker's `trusting` | Only a member's first join spares their devices from vouching, as [the rule](vouching.md#writing) now says. That is stricter about readers. |

@@ -23,7 +23,7 @@ One check failed by its own fault: it read a suspended channel on a server that 
 1. **`purge` refused a private channel's post, given its group,** with "that group has no such post". An operator who is sent a complaint knows the group, and cannot list its logs. The replica now looks in the group's channels too.
    The first fix answered with `Option<Option<_>>`, whose two empty values are one in CBOR, and the test of a wrong group caught that. The new test is `the_operator_purges_a_post_there_by_naming_its_group`.
 2. **A `hide` by a moderator who is outside the channel stays pending for ever,** if it names the group. It goes to the group's log, and waits there for a post that never comes. A report gives that moderator the address, so this will happen.
-   Their later edits are not held up, and the message says to abandon it. It is listed in the known issues.
+   Their later edits are not held up, and the message says to abandon it. It is [now refused](bugs/hide-outside-a-private-channel-stays-pending.md).
 
 ## Not tried
 
