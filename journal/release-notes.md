@@ -9,6 +9,7 @@ It now has a few lines for each release, and [the manual](../docs/upgrading.md) 
 - A personal server has `backup`, `restore`, `/health`, `/metrics` and `sign-up limit`. A phrase brings its account to any server that takes sign-ups for one of its groups.
 - A channel can be [private](../docs/moderation.md#private-channels) to the holders of a role.
 - A [report](../docs/moderation.md#reports) reaches a group's moderators on any server. A ban, removal or timeout can carry a reason. `hearth report`, `reports` and `why` are new.
+- Bots' posts have a badge. The web app draws tables and spoilers, and links to channels and posts.
 - `@everyone` and `@role` notify, if their author may announce. Each channel can be set to all posts, mentions or muted. `hearth unread`, `channel notify` and `members --find` are new.
 - [Search](../docs/searching.md) covers a whole group, with stems, `from:` and `in:`. `hearth search`, `show` and `thread` are new. Indexes take up to 1 GiB of a personal server's disk (`--search-quota`).
 - Relays answer most of what their clients ask, so a reconnect storm leaves the nodes more time for edits. A relay can no longer make a view seem fresh. Live edits and newcomers no longer wait behind a storm at a relay.
@@ -48,6 +49,8 @@ It now has a few lines for each release, and [the manual](../docs/upgrading.md) 
 - After a disaster, a returning hand-over restores its owner, and replies keep their threads. A rejection that a paired device may overrule is listed as pending, with `why: "unknown"`.
 - After a disaster, neither a member whose ban was lost nor a device whose revocation was lost reads a private group. The host hides a post whose retraction it cannot tell from a thief's.
 - A post that is sent again, or written while another waits for slow mode, passes no ban that has failed on another of your devices.
+- After a disaster, a device that its root key has not confirmed adds nothing to a private group, and uses no moderator's power but to tighten.
+- A change to private no longer loses to another change of the profile. A `hide` of a post in a private channel that you are not in is refused, where it stayed pending.
 - A group's export holds no words of a rejected edit.
 - The web app checks a newcomer's recovery phrase, ends sessions reliably, marks owners and moderators, and counts unread posts rightly.
 - Notifications survive a wrong clock and a machine without IPv6. A logout no longer makes a node's restart count as a reboot.
