@@ -311,3 +311,4 @@ It is now [an edit that only shuts](bugs/lost-conflict-leaves-group-public.md), 
 | `conflicts.test.js`, a post that was meant for a private group | The change fails because its author has lost their role. Its two edits are sent again one by one, and the About is checked too. |
 | `forms.test.js`, going public | The audit log has two lines for a change to private with a new name, where it had one. |
 | The outside checker's `trusting` | Only a member's first join spares their devices from vouching, as [the rule](vouching.md#writing) now says. That is stricter about readers. |
+| `disasters::outnumber_the_seal` | It makes five edits where it made four, since an owner's root key now vouches in a public group too. That entry made the new log as long as the lost one, in a test that needs it shorter. |

@@ -81,10 +81,10 @@ pub(crate) fn start_restored(dev: &mut Dev, node: &str) {
     dev.run(node, [HEARTH, "server", &config].map(Into::into).into());
 }
 
-/// Makes four edits, as many as a seal, the reports of its owner's device and root key, and a retraction
-/// that a witness brings back will take the numbers of.
+/// Makes five edits, as many as a seal, the reports of its owner's device and root key, that key's word for
+/// the device, and a retraction that a witness brings back will take the numbers of.
 fn outnumber_the_seal(member: &Cli, group: &str) {
-    for name in ["B", "Bo", "Bob", "Bobby"] {
+    for name in ["B", "Bo", "Bob", "Bobb", "Bobby"] {
         member.ok(&["name", group, name]);
     }
 }
