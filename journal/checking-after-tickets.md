@@ -32,6 +32,7 @@ In seed 850809 the texts' disks of all nodes hung, two seconds after a power cut
 
 By the code, `Door::attach` reads the cache with no deadline. The guard that stops giving out texts after 20 seconds cannot free a read that has begun.
 The fix to try is to send the frame without its texts once that read is late, on threads that the hung reads cannot use up. The feed's own call of `attach` needs the same.
+It has since been [fixed](bugs/hung-texts-stop-a-feed.md).
 
 ## What was run
 

@@ -112,7 +112,11 @@ impl Bodies {
             let (uri, id) = (shown.reference.uri, parts::cached_as(shown));
             let number = usize::from(shown.part.is_some());
             let (shelf, label) = (ward.shelves()[number], Label::new(&group, &uri.owner, seq));
-            if shelf.get(&id).is_some_and(|held| held == body.0) || !shown.matches(body) {
+            let Ok(held) = shelf.get_soon(&id) else {
+                is_whole = false;
+                continue;
+            };
+            if held.is_some_and(|held| held == body.0) || !shown.matches(body) {
                 continue;
             }
             let mut marks = ward.marks.lock();

@@ -186,13 +186,15 @@ impl Bodies {
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     pub(super) fn held(&self, origin: Origin, wanted: &[Shown]) -> Option<Vec<(Shown, Body)>> {
         self.with_shelves(origin, wanted.iter().map(|it| it.size), |shelves| {
-            let find = |shown: &Shown| {
+            let mut held = Vec::new();
+            for shown in wanted {
                 let shelf = &shelves[usize::from(shown.part.is_some())];
-                let bytes = (shelf.get(&parts::cached_as(shown))).filter(|it| shown.matches(it));
-                Some((*shown, cacheable(shown, Blob(bytes?))))
-            };
-            wanted.iter().filter_map(find).collect()
-        })
+                let bytes = shelf.get_soon(&parts::cached_as(shown)).ok()?;
+                let bytes = bytes.filter(|it| shown.matches(it));
+                held.extend(bytes.map(|it| (*shown, cacheable(shown, Blob(it)))));
+            }
+            Some(held)
+        })?
     }
 
     /// Reads bodies of these `sizes`, unless they are too large, or a miss would prove nothing.

@@ -242,7 +242,8 @@ impl Bodies {
         let kept = self.door(shard, group).ok()?.kept(&posts)?;
         let ward = self.ward(shard)?;
         let with_parts = |post: EditId, shown: Shown| {
-            let record = ward.records.get(&post).filter(|it| shown.matches(it));
+            let record = ward.records.get_soon(&post).ok().flatten();
+            let record = record.filter(|it| shown.matches(it));
             let pinned = record.as_deref().map(Record::parts_of);
             (shown, pinned.or_else(|| ward.marks.lock().pins.of(&shown)))
         };

@@ -1,12 +1,13 @@
 //! What a [`Door`] is opened on. No other part of the server is given the bodies that are here.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hearth_core::wire::Problem;
 use hearth_core::{Blob, EditId, GroupId, Seq};
 use hearth_replica::ShardId;
-use hearth_store::bodies::Shelf;
+use hearth_store::bodies::{Late, Shelf};
 
 use super::{Bodies, parts};
 use crate::door::access::unreadable;
@@ -18,6 +19,15 @@ struct OfShard<'a> {
     group: GroupId,
     epoch: u32,
     records: Option<Arc<Shelf>>,
+    /// Whether a body is here that the disk did not give in time.
+    is_late: Cell<bool>,
+}
+
+impl OfShard<'_> {
+    fn unless_late(&self, read: Result<Option<Bytes>, Late>) -> Option<Bytes> {
+        self.is_late.set(self.is_late.get() || read.is_err());
+        read.ok()?
+    }
 }
 
 impl Bodies {
@@ -48,6 +58,7 @@ impl Bodies {
             group: id,
             epoch: catalog.epoch() as u32,
             records: self.cache.shelf(shard).ok(),
+            is_late: Cell::new(false),
         };
         Door::open(shard, id, group, catalog, stock)
     }
@@ -57,7 +68,7 @@ impl Stock for OfShard<'_> {
     fn is_caught_up(&self) -> bool {
         self.bodies.is_caught_up(self.shard)
             && self.bodies.is_in(self.epoch)
-            // Each read of such a disk would tie up a thread.
+            && !self.is_late.get()
             && self.bodies.secured.hung() == 0
     }
 
@@ -74,14 +85,15 @@ impl Stock for OfShard<'_> {
     }
 
     fn records(&self, posts: &[&EditId]) -> Vec<Option<Bytes>> {
-        match (&self.records, posts) {
-            (Some(shelf), [post]) => vec![shelf.get(post)],
-            (Some(shelf), [_, _, ..]) => shelf.get_all(posts),
-            _ => vec![None; posts.len()],
-        }
+        let Some(shelf) = &self.records else {
+            return vec![None; posts.len()];
+        };
+        let read = shelf.get_all_soon(posts).into_iter();
+        read.map(|it| self.unless_late(it)).collect()
     }
 
     fn part(&self, post: &EditId, place: u8) -> Option<Bytes> {
-        (self.bodies.parts.shelf(self.shard).ok()?).get(&parts::part_id(post, place))
+        let shelf = self.bodies.parts.shelf(self.shard).ok()?;
+        self.unless_late(shelf.get_soon(&parts::part_id(post, place)))
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use hearth_client::count;
 use hearth_core::log::frame::Outgoing;
-use hearth_core::{Blob, ChannelNo, Entry, Frame, GroupId, Section, Seq, SigningKey};
+use hearth_core::{ChannelNo, Entry, Frame, GroupId, Section, Seq, SigningKey};
 use hearth_replica::machine::Entries;
 
 use super::{Cleared, Door, Refusal, Version};
@@ -37,28 +37,38 @@ impl Door<'_> {
         let leads = leads && (all.first()).is_some_and(|it| self.stock.is_clean_from(it.seq));
         let withdrawn: HashSet<_> = all.iter().filter_map(Entry::withdraws).collect();
         let in_transit = self.stock.in_transit(&mut all.iter().map(|it| &it.id));
-        let (mut doubtful, mut posts) = (Vec::new(), Vec::new());
-        let mut body_of = |place, mut version: Version, in_transit: Option<(Blob, _)>| {
-            let post = version.shown.reference.uri.post;
-            version.is_withdrawn = withdrawn.contains(&post);
-            self.permits(&version)?;
-            let is_sure = leads && in_transit.is_none();
-            let cached =
-                || (self.stock.records(&[&post]).pop()?).filter(|it| version.shown.matches(it));
-            let body = in_transit.map(|(body, _)| body.0).or_else(cached);
-            if body.is_some() && !is_sure {
-                doubtful.push(place);
-                posts.push(post);
-            }
-            body.ok_or(Refusal::NotAtHand)
-        };
+        // The texts are read together, so that the frame waits for the disk at most once.
         let (mut bodies, mut size_bytes) = (Vec::with_capacity(all.len()), 0);
+        let mut permitted = Vec::new();
         for ((entry, encoded), in_transit) in entries.iter().zip(in_transit) {
-            let body = Version::made_by(entry).map(|it| body_of(bodies.len(), it, in_transit));
-            size_bytes += encoded.len() + body.iter().flatten().map(Bytes::len).sum::<usize>();
+            let judge = |mut version: Version| {
+                version.is_withdrawn = withdrawn.contains(&version.shown.reference.uri.post);
+                self.permits(&version)?;
+                size_bytes += version.shown.size as usize;
+                permitted.push((bodies.len(), version.shown, in_transit));
+                Err(Refusal::NotAtHand)
+            };
+            let body = Version::made_by(entry).map(judge);
+            size_bytes += encoded.len();
             bodies.push(body);
             if size_bytes >= FRAME_BYTES {
                 break;
+            }
+        }
+        let shelved = permitted.iter().filter(|it| it.2.is_none());
+        let shelved = Vec::from_iter(shelved.map(|it| &it.1.reference.uri.post));
+        let mut records = self.stock.records(&shelved).into_iter();
+        let (mut doubtful, mut posts) = (Vec::new(), Vec::new());
+        for (place, shown, in_transit) in permitted {
+            let is_sure = leads && in_transit.is_none();
+            let cached = || records.next()?.filter(|it| shown.matches(it));
+            let Some(body) = in_transit.map(|(body, _)| body.0).or_else(cached) else {
+                continue;
+            };
+            bodies[place] = Some(Ok(body));
+            if !is_sure {
+                doubtful.push(place);
+                posts.push(shown.reference.uri.post);
             }
         }
         count!("bytes_read_for_frames", size_bytes);

@@ -86,13 +86,14 @@ impl<T> Deref for Cleared<T> {
 /// The bodies that a node has for one shard, whatever has become of their posts.
 pub(crate) trait Stock {
     /// Whether the replica was confirmed lately, and the cache is of the present epoch. Otherwise either may
-    /// have missed a retraction that readers have seen. Nor is it while a disk of bodies hangs.
+    /// have missed a retraction that readers have seen. Nor is it while a disk of bodies hangs, or once a read through
+    /// this stock has been late.
     fn is_caught_up(&self) -> bool;
     /// Whether the cache has followed every entry of the group, and holds nothing withdrawn of those from `seq` on.
     fn is_clean_from(&self, seq: Seq) -> bool;
     /// The body that came with each edit, and whether it is uncached, while it is in transit.
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>>;
-    /// Each post's cached record. This may read the disk.
+    /// Each post's cached record. This may wait for the disk, but only briefly.
     fn records(&self, posts: &[&EditId]) -> Vec<Option<Bytes>>;
     /// The same for one of a post's parts.
     fn part(&self, post: &EditId, place: u8) -> Option<Bytes>;

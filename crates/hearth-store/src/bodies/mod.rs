@@ -47,7 +47,7 @@ use parking_lot::{Mutex, RwLock};
 pub use self::inventory::Inventory;
 pub use self::journal::Journal;
 pub use self::label::Label;
-pub use self::shelf::{Extent, Holding, Shelf, Ticket};
+pub use self::shelf::{Extent, Holding, Late, Shelf, Ticket};
 use self::shrink::Plan;
 use crate::ShardId;
 use crate::disk::Disk;
@@ -72,6 +72,7 @@ pub struct BodyCache {
     disk: Arc<dyn Disk>,
     limit_files: u64,
     is_tended: AtomicBool,
+    overdue: shelf::Overdue,
     shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
     /// The shard and the file that the scrub goes on with.
     unscrubbed: Mutex<(ShardId, u32)>,
@@ -84,6 +85,7 @@ impl BodyCache {
             disk: Arc::new(remade::Remade(disk)),
             limit_files: u64::MAX,
             is_tended: AtomicBool::new(false),
+            overdue: Default::default(),
             shelves: RwLock::default(),
             unscrubbed: Mutex::new((ShardId(0), 0)),
         }
@@ -109,7 +111,8 @@ impl BodyCache {
         if let Some(shelf) = shelves.get(&shard) {
             return Ok(shelf.clone());
         }
-        let shelf = Arc::new(Shelf::open(unmade::folder(&self.disk, shard.to_string())?)?);
+        let folder = unmade::folder(&self.disk, shard.to_string())?;
+        let shelf = Arc::new(Shelf::open(folder, self.overdue.clone())?);
         let open_files = shelves.values().map(|it| it.open_files()).sum();
         shelf.open_unread(self.limit_files.saturating_sub(open_files));
         shelves.insert(shard, shelf.clone());

@@ -48,6 +48,10 @@ pub trait File: Send + Sync {
     fn size_bytes(&self) -> io::Result<u64>;
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// The same if the system has those bytes in memory, and can tell. Says whether it did. This waits for no device.
+    fn read_cached(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
     /// Writes all of `bytes` at `offset`. After an error, any part may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts the file to this length.

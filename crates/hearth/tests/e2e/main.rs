@@ -36,6 +36,8 @@ mod home_disks;
 mod host_keys;
 #[cfg(target_os = "linux")]
 mod hosting;
+#[cfg(target_os = "linux")]
+mod hung_texts;
 mod impostors;
 mod interrupted;
 mod keeping;

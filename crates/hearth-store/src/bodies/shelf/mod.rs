@@ -12,17 +12,20 @@ mod files;
 mod indexing;
 mod scrub;
 mod state;
+mod timely;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{io, mem};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use hearth_core::{EditId, Seq};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use self::state::State;
+pub use self::timely::Late;
+pub(super) use self::timely::Overdue;
 use super::evicted::{self, Evicted};
 use super::index::{self, Row};
 use super::label::Account;
@@ -53,6 +56,8 @@ pub struct Shelf {
     destroying: Mutex<()>,
     /// Held while bodies move out of a file. It is taken before any other.
     compacting: Mutex<()>,
+    /// The same for all shelves of a cache.
+    overdue: Overdue,
 }
 
 /// How safely a shelf has a body.
@@ -82,7 +87,7 @@ pub(super) fn key(post: &EditId) -> u64 {
 }
 
 impl Shelf {
-    pub(super) fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub(super) fn open(disk: Arc<dyn Disk>, overdue: Overdue) -> io::Result<Self> {
         let (mut state, mut evicted) = (State::default(), Evicted::default());
         let mut debts = Vec::new();
         for name in disk.list()? {
@@ -134,6 +139,7 @@ impl Shelf {
             evicted: Mutex::new(evicted),
             destroying: Mutex::default(),
             compacting: Mutex::default(),
+            overdue,
         };
         if let Some(number) = short {
             shelf.read_newest_unread(&mut shelf.files.lock())?;
@@ -290,7 +296,8 @@ impl Shelf {
         self.state.lock().unread.is_empty()
     }
 
-    /// A post's body. The caller checks it against the CID that it wants. This may read the disk.
+    /// A post's body. The caller checks it against the CID that it wants. This hangs with the disk, so
+    /// whatever a reader waits for uses [`get_soon`](Self::get_soon).
     pub fn get(&self, post: &EditId) -> Option<Bytes> {
         let mut tried = None;
         // It may move to another file while it is read, and more than once.
@@ -307,30 +314,6 @@ impl Shelf {
         }
     }
 
-    /// The same for several posts, with one look at the index and one buffer for all that is in files.
-    pub fn get_all(&self, posts: &[&EditId]) -> Vec<Option<Bytes>> {
-        let state = self.state.lock();
-        let places = Vec::from_iter(posts.iter().map(|post| state.index.place(key(post))));
-        let file = |place: &Option<Place>| {
-            let (place, segment) = ((*place)?, state.segments.get(&(*place)?.segment())?);
-            (segment.file.clone()).filter(|_| place.offset() < segment.written)
-        };
-        let files = Vec::from_iter(places.iter().map(file));
-        drop(state);
-        let mut room = BytesMut::zeroed(places.iter().flatten().map(|it| it.len()).sum());
-        let bodies = (posts.iter().zip(places).zip(files)).map(|((post, place), file)| {
-            let (place, mut record) = (place?, room.split_to(place?.len()));
-            let from_file = || {
-                file?.read_at(place.offset() as u64, &mut record).ok()?;
-                let record = record.freeze();
-                let (owner, _, body) = segment::read(&record)?;
-                (owner == **post).then(|| record.slice_ref(body))
-            };
-            from_file().or_else(|| self.get(post))
-        });
-        bodies.collect()
-    }
-
     /// Every body that can be read, of a shelf that is small and [indexed](Self::is_indexed).
     pub fn read_all(&self) -> Vec<Bytes> {
         let read = |place| Some(Self::read(self.state.lock(), place)?.1);
@@ -340,13 +323,8 @@ impl Shelf {
     /// A record's post and body.
     fn read(state: MutexGuard<State>, place: Place) -> Option<(EditId, Bytes)> {
         let segment = state.segments.get(&place.segment())?;
-        let record = match place.offset().checked_sub(segment.written) {
-            Some(offset) => {
-                Bytes::copy_from_slice(match offset.checked_sub(segment.writing.len()) {
-                    Some(offset) => segment.unwritten.get(offset..offset + place.len())?,
-                    None => segment.writing.get(offset..offset + place.len())?,
-                })
-            }
+        let record = match segment.unfiled(place) {
+            Some(record) => Bytes::copy_from_slice(record),
             None => {
                 let (file, mut record) = (segment.file.clone()?, vec![0; place.len()]);
                 drop(state);

@@ -89,6 +89,15 @@ pub(super) struct Segment {
 }
 
 impl Segment {
+    /// The record at `place`, if that is not in the file yet.
+    pub(super) fn unfiled(&self, place: Place) -> Option<&[u8]> {
+        let offset = place.offset().checked_sub(self.written)?;
+        match offset.checked_sub(self.writing.len()) {
+            Some(offset) => self.unwritten.get(offset..offset + place.len()),
+            None => self.writing.get(offset..offset + place.len()),
+        }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.unwritten_from() + self.unwritten.len()
     }

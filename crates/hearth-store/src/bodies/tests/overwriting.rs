@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use super::*;
+use crate::bodies::Late;
 use crate::disk::File;
 
 const PAGE_BYTES: u64 = 4096;
@@ -22,6 +23,8 @@ struct Worn<T> {
     before_next_sync: Arc<Mutex<Option<Interruption>>>,
     /// The fingerprint of a file that cannot be synced.
     unsyncable: Arc<Mutex<Option<u128>>>,
+    /// Reads wait while it is held.
+    hang: Arc<Mutex<()>>,
 }
 
 type Interruption = Box<dyn FnOnce() + Send>;
@@ -36,6 +39,7 @@ impl<T> Worn<T> {
             failing: self.failing.clone(),
             before_next_sync: self.before_next_sync.clone(),
             unsyncable: self.unsyncable.clone(),
+            hang: self.hang.clone(),
         }
     }
 
@@ -95,6 +99,7 @@ impl File for Worn<Box<dyn File>> {
         self.inner.size_bytes()
     }
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        drop(self.hang.lock());
         self.fail_if_due(1)?;
         self.inner.read_at(offset, buffer)
     }
@@ -124,6 +129,7 @@ fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) 
         failing: Arc::default(),
         before_next_sync: Arc::default(),
         unsyncable: Arc::default(),
+        hang: Arc::default(),
     };
     let cache = BodyCache::new(Arc::new(worn.clone()));
     let shelf = cache.shelf(ShardId(0)).unwrap();
@@ -311,4 +317,30 @@ fn a_sync_fails_if_another_of_the_same_file_was_told_of_the_failure() {
     }));
     assert!(!shelf.sync().unwrap());
     assert!(shelf.sync().unwrap() && shelf.holding(&post(1)) == Holding::Synced);
+}
+
+#[test]
+fn a_hung_disk_ties_up_one_thread_and_what_is_in_memory_is_still_read() {
+    let (worn, cache, shelf) = open_worn(&MemoryDisk::default());
+    let other = cache.shelf(ShardId(1)).unwrap();
+    for shelf in [&shelf, &other] {
+        shelf.store(label(), &post(1), b"in a file");
+    }
+    cache.tend().unwrap();
+    shelf.store(label(), &post(2), b"in memory");
+    let read = || shelf.get_all_soon(&[&post(1), &post(2), &post(3)]);
+    let [filed, unfiled] = [&b"in a file"[..], b"in memory"].map(|it| Ok(Some(it.into())));
+    let (owners, hang) = ([&shelf, &other].map(Arc::strong_count), worn.hang.lock());
+
+    for _ in 0..3 {
+        assert_eq!(read(), [Err(Late), unfiled.clone(), Ok(None)]);
+        assert_eq!(other.get_soon(&post(1)), Err(Late));
+    }
+    let threads = [&shelf, &other].map(Arc::strong_count);
+    assert_eq!(threads, [owners[0] + 1, owners[1]]);
+
+    drop(hang);
+    while read() != [filed.clone(), unfiled.clone(), Ok(None)] {
+        std::thread::yield_now();
+    }
 }
