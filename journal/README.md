@@ -124,6 +124,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [seal](seal.md): Sealing a group after a loss
 - [vouching](vouching.md): Who reads and writes after a loss
 - [checking-vouches-and-search](checking-vouches-and-search.md): An outside trial of vouching, relays' passes, search and backups
+- [kept-proofs](kept-proofs.md): Keeping a proof of a loss until the host has had it
 - [refill](refill.md): Getting texts back after a disaster
 - [lasting-orders](lasting-orders.md): Purges and suspensions that outlast a disaster
 - [upgrades](upgrades.md): Hosts and members on different releases

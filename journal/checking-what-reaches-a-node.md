@@ -39,4 +39,4 @@ These were read from the code, and not run. Each needs a host that was put back 
 - **A cold relay keeps a proof that is not the furthest for good** if its client neither writes nor holds texts, and the relay still has no confirmed head of that group when the wait ends. Before, it kept all such proofs.
 - **A relay takes over at most 2,048 proofs at a time,** and drops those of further clients who leave.
 
-A word from the node that it has judged a proof, before which the client keeps it, would end all three.
+A word from the node that it has judged a proof, before which the client keeps it, would end all three. Clients now [keep their proofs](kept-proofs.md) without such a word.

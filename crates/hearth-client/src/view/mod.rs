@@ -7,6 +7,7 @@ mod parts;
 mod pool;
 mod recent;
 mod saved;
+mod unjudged;
 
 use std::ops::Range;
 
@@ -29,6 +30,7 @@ pub use self::parts::Changes;
 pub use self::pool::PagePool;
 use self::recent::Recent;
 pub(crate) use self::saved::Rationing;
+use self::unjudged::Unjudged;
 use crate::Applied;
 
 /// The posts that are [barred](crate::Client::bar).
@@ -50,6 +52,7 @@ pub struct View {
     pub(crate) epoch: Option<u32>,
     /// The header of the newest frame or view, which proves that the host had these entries.
     pub(crate) seen: Option<Seen>,
+    pub(crate) unjudged: Unjudged,
     pub(crate) seq: Seq,
     /// Where it last began anew. It has applied every entry after this one.
     began: Seq,
@@ -83,6 +86,7 @@ impl View {
             host: None,
             epoch: None,
             seen: None,
+            unjudged: Unjudged::default(),
             seq: 0,
             began: 0,
             heard_since: 0,
@@ -323,7 +327,9 @@ impl View {
     /// Begins anew from these pages.
     pub(crate) fn rebase(&mut self, proven: Proven) {
         self.seq = proven.log.seq();
-        self.epoch = proven.epoch;
+        if std::mem::replace(&mut self.epoch, proven.epoch) != proven.epoch {
+            self.unjudged = Unjudged::default();
+        }
         self.clear();
         self.history = self.channels.is_none().then(|| History::new(proven.log));
         // Before the first checkpoint there is no group yet, and entry 1 will open its pages.

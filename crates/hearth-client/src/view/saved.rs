@@ -8,7 +8,7 @@ use hearth_core::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{History, Pages, Recent, View};
+use super::{History, Pages, Recent, Unjudged, View};
 
 /// What a follower stores with its view, so that a restart forgets neither that the group is busy nor what is untold.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub(super) struct Saved {
     host: Option<PublicKey>,
     epoch: Option<u32>,
     seen: Option<Seen>,
+    #[serde(default, skip_serializing_if = "Unjudged::is_empty")]
+    unjudged: Unjudged,
     seq: Seq,
     #[serde(default)]
     began: Seq,
@@ -89,6 +91,7 @@ impl View {
             host: self.host,
             epoch: self.epoch,
             seen: self.seen.clone(),
+            unjudged: self.unjudged.clone(),
             seq: self.seq,
             began: self.began,
             heard_since: Some(self.heard_since),
@@ -115,6 +118,7 @@ impl View {
             host: saved.host,
             epoch: saved.epoch,
             seen: saved.seen,
+            unjudged: saved.unjudged,
             seq: saved.seq,
             began: saved.began,
             heard_since: saved.heard_since.unwrap_or(saved.began),

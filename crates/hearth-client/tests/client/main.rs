@@ -13,6 +13,7 @@ mod order;
 mod outbox;
 mod owing;
 mod parts;
+mod proofs;
 mod random;
 mod replay;
 mod sockets;
