@@ -15,6 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hearth_store::ShardId;
+use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use super::replica::Replica;
@@ -26,7 +27,24 @@ use crate::catalog::Duty;
 /// Some starts of nodes, each by its random name.
 pub type Starts = BTreeSet<(NodeId, u64)>;
 
+/// What a replica's log is worth to a shard that has no leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// Nothing is known against it.
+    Sound,
+    /// It has no vote, since its data folder is a copy.
+    Copied,
+    /// It has no vote, since its disk is known to have lost something.
+    Lost,
+}
+
 impl Consensus {
+    /// The standing of each replica that has any log.
+    pub fn standings(&self) -> BTreeMap<ShardId, Standing> {
+        let all = self.replicas.iter();
+        (all.filter_map(|(shard, it)| Some((*shard, it.standing(&self.host)?)))).collect()
+    }
+
     /// Has each replica give up its identity, unless it votes alone.
     pub(super) fn doubt_disk(&mut self) {
         let mut is_any = false;

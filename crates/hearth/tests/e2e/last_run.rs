@@ -148,6 +148,54 @@ fn a_restart_is_no_reboot_though_the_note_in_memory_was_deleted_under_the_node()
     member.post(group, "three");
 }
 
+/// Waits until `hearth cluster status` at node `asked` gives each node this state, and a cause with these words.
+fn until_status_says(dev: &Dev, asked: &str, states: [&str; 3], cause: &str) {
+    eventually(cause, || {
+        let said = dev.operate(asked, &["status"]).out;
+        let mut rows = said.lines().skip(1).zip(states);
+        said.contains(cause) && rows.all(|(row, state)| row[1..].trim_start().starts_with(state))
+    });
+}
+
+#[test]
+fn the_status_names_two_nodes_on_empty_folders() {
+    let mut dev = Dev::start();
+    dev.members().0.found_with(&[]);
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    NODES[1..].iter().for_each(|node| dev.kill(node));
+    for node in &NODES[1..] {
+        fs::remove_dir_all(dev.process(node).dir.join("data")).unwrap();
+        dev.restart(node);
+    }
+    let states = ["up", "empty folder", "empty folder"];
+    until_status_says(&dev, "node-1", states, "since it has no copy of them");
+    assert!((dev.operate("node-2", &["status"]).err).contains("data folder is empty"));
+}
+
+#[test]
+fn the_status_names_a_node_on_an_old_image_while_another_is_away() {
+    let mut dev = Dev::start();
+    let (member, _) = dev.members();
+    let group = &member.found_with(&[]);
+    NODES.iter().for_each(|node| dev.until_ready(node));
+    dev.kill("node-2");
+    dev.back_up("node-2");
+    dev.restart("node-2");
+    dev.until_ready("node-2");
+    dev.kill("node-3");
+    member.post(group, "one");
+    dev.kill("node-2");
+    let (image, folder) = (dev.dir().join("node-2.backup"), dev.dir().join("node-2"));
+    fs::remove_dir_all(folder.join("data/state")).unwrap();
+    put_back_in_place(&image, &folder);
+    dev.restart("node-2");
+    for asked in ["node-1", "node-2"] {
+        until_status_says(&dev, asked, ["up", "lost data", "away"], "is an old image");
+    }
+    dev.restart("node-3");
+    until_status_says(&dev, "node-1", ["up"; 3], "All shards are in place");
+}
+
 fn put_back_in_place(image: &Path, folder: &Path) {
     let copied = Command::new("cp")
         .arg("-R")

@@ -29,6 +29,7 @@ use crate::consensus::host::Host;
 use crate::consensus::log::{Log, Position, kind};
 use crate::consensus::members::{Members, ReplicaId};
 use crate::consensus::packet::{Body, Claim, Fitness, MAX_NUMBER, Question};
+use crate::consensus::reboot::Standing;
 use crate::consensus::start::AFTER_COPIES;
 use crate::consensus::term::{epoch_of, first_of};
 use crate::consensus::trips::delay_ms;
@@ -196,7 +197,17 @@ impl Replica {
         (self.possible_members()).any(|members| self.former.iter().any(|id| members.votes(*id)))
     }
 
-    /// The same for an identity that need not have voted.
+    /// Why it has no vote where its node has one. Nothing can be said if it has no log.
+    pub(in crate::consensus) fn standing(&self, host: &Host) -> Option<Standing> {
+        let lacks_vote = self.voting_nodes().contains(&host.node) && !self.may_have_vote();
+        (self.log().last() > 0).then(|| match lacks_vote {
+            true if !self.has_former_vote() => Standing::Lost,
+            true if host.is_copy => Standing::Copied,
+            _ => Standing::Sound,
+        })
+    }
+
+    /// Whether the shard may still count on a given-up identity, which need not have voted.
     pub(in crate::consensus) fn has_former_place(&self) -> bool {
         let mut ids = self.possible_members().flat_map(Members::all);
         ids.any(|id| self.former.contains(&id))

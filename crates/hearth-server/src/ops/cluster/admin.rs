@@ -1,6 +1,6 @@
 //! The admin port's requests about the whole cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::census::Census;
+pub(in crate::ops) use super::census::Lack;
 use super::door::Deposit;
 use super::layout::url_of;
 use crate::api::xrpc::Failure;
@@ -78,6 +79,9 @@ pub(in crate::ops) struct Member {
     /// Whether it is awaited though it runs, since its data folder is empty.
     #[serde(default)]
     pub(in crate::ops) empty: bool,
+    /// In how many shards with no leader it has no vote, for each cause.
+    #[serde(default)]
+    pub(in crate::ops) lacks: BTreeMap<Lack, usize>,
     /// The shards that it has or is getting.
     pub(in crate::ops) shards: usize,
     /// How many of those it keeps only until their bodies are copied.
@@ -191,6 +195,7 @@ fn member(census: &Census, node: NodeId) -> Member {
         stands_in: catalog.has_only_copies() && outlook.stand_ins.contains(&node),
         awaits: census.awaits.get(&node).cloned().unwrap_or_default(),
         empty: census.empty.contains(&node),
+        lacks: census.lacks(node),
         has_only_copies: lent.clone().any(is_needed),
         lends: lent.count(),
         shards: held.count(),

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use hearth_replica::catalog::{
     CALL_OFF_S, Catalog, Effort, Efforts, FolderName, Health, Outlook, Progress,
 };
+use hearth_replica::consensus::Standing;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -52,6 +53,8 @@ pub(super) struct Answer {
     /// The absent nodes without which it does not vote.
     awaits: BTreeSet<NodeId>,
     holdups: Holdups,
+    /// Each of its replicas that has a log, unless it is stopping.
+    standings: Option<Vec<(ShardId, Standing)>>,
     /// The edits a second that it decides now.
     rate: u64,
     /// The shards that wait because no majority has the same results.
@@ -111,6 +114,8 @@ pub(super) struct Census {
     pub(super) awaits: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The awaited nodes that run on empty folders.
     pub(super) empty: BTreeSet<NodeId>,
+    /// Those of each node that has answered.
+    standings: BTreeMap<NodeId, BTreeMap<ShardId, Standing>>,
     pub(super) rates: BTreeMap<NodeId, u64>,
     pub(super) efforts: Efforts,
     pub(super) disputed: BTreeSet<ShardId>,
@@ -120,6 +125,18 @@ pub(super) struct Census {
     pub(super) last_node: NodeId,
     /// The bodies that each node has of shards with no leader.
     pub(super) stranded: BTreeSet<(NodeId, ShardId)>,
+}
+
+/// Why a node that runs cannot help some shards to a leader.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(in crate::ops) enum Lack {
+    /// It has no log of them.
+    Empty,
+    /// Its data folder is a copy.
+    Copy,
+    /// Its data folder is old or damaged.
+    Loss,
 }
 
 /// The nodes that have yet to hear of some move: how many they have heard of, and since when.
@@ -163,6 +180,7 @@ impl Steward {
             empty: it.empty_to_excuse(),
         });
         let holdups = holdups.await.unwrap_or_default();
+        let standings = node.with_consensus(|it| Vec::from_iter(it.standings()));
         let nodes = catalog.nodes().keys().copied();
         let is_unlinked =
             |it: &NodeId| self.away_s(*it) >= CALL_OFF_S && !node.peers().linked().contains(it);
@@ -174,6 +192,7 @@ impl Steward {
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
             holdups,
+            standings: standings.await,
             rate: self.meter.rate(),
             disputed,
             led: led.collect(),
@@ -254,6 +273,7 @@ impl Steward {
             erasing: BTreeMap::new(),
             awaits: BTreeMap::new(),
             empty: BTreeSet::new(),
+            standings: BTreeMap::new(),
             rates: BTreeMap::new(),
             efforts: Efforts::new(),
             disputed: BTreeSet::new(),
@@ -321,6 +341,7 @@ impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
         self.erasing.insert(node, answer.erasing);
         self.awaits.insert(node, answer.awaits);
+        (self.standings).extend(answer.standings.map(|it| (node, BTreeMap::from_iter(it))));
         self.rates.insert(node, answer.rate);
         self.disputed.extend(answer.disputed);
         for led in answer.led {
@@ -370,6 +391,26 @@ impl Census {
                 .uncopied
                 .retain(|it| !inheritance.copied.contains(it));
         }
+    }
+
+    /// How many of the shards with no leader `node` has no vote in, for each cause.
+    pub(super) fn lacks(&self, node: NodeId) -> BTreeMap<Lack, usize> {
+        let mut lacks = BTreeMap::new();
+        let Some(standings) = self.standings.get(&node) else {
+            return lacks;
+        };
+        for (shard, placement) in self.catalog.placements() {
+            let lack = match standings.get(shard) {
+                _ if self.leaders.contains_key(shard) => continue,
+                _ if self.catalog.given_up().contains(shard) => continue,
+                None if placement.nodes.contains(&node) => Lack::Empty,
+                Some(Standing::Copied) => Lack::Copy,
+                Some(Standing::Lost) => Lack::Loss,
+                None | Some(Standing::Sound) => continue,
+            };
+            *lacks.entry(lack).or_default() += 1;
+        }
+        lacks
     }
 
     /// How many shards there are, but for those that are given up and have no leader.

@@ -15,7 +15,7 @@ use serde_json::Value;
 use crate::Config;
 use crate::credentials::signing::UNFINISHED_UPGRADE;
 use crate::ops::admin::{AdminArgs, secrets};
-use crate::ops::cluster::admin::{Member, NodeChange, Overview, PolicyChange};
+use crate::ops::cluster::admin::{Lack, Member, NodeChange, Overview, PolicyChange};
 use crate::ops::cluster::{Addresses, Token};
 use crate::ops::commands::TlsArgs;
 use crate::ops::orders::OrderArgs;
@@ -422,7 +422,11 @@ fn state(member: &Member) -> String {
         None if member.full => "low on disk".into(),
         None if member.stalled => "disk stalled".into(),
         None if member.stands_in => "awaits its own disk".into(),
-        None if member.empty => "empty folder".into(),
+        None if member.lacks.contains_key(&Lack::Loss) => "lost data".into(),
+        None if member.lacks.contains_key(&Lack::Copy) => "copied folder".into(),
+        None if member.empty || member.lacks.get(&Lack::Empty) == Some(&member.shards) => {
+            "empty folder".into()
+        }
         None if member.slowness_percent > USUAL_PERCENT => "up, slow".into(),
         None => "up".into(),
     };
@@ -432,6 +436,24 @@ fn state(member: &Member) -> String {
         Duty::Draining => health + ", draining",
         Duty::Leaving | Duty::Removed => health + ", leaving",
     }
+}
+
+/// Why `node` cannot help so many shards to a leader, and what to do.
+fn lack_of(node: NodeId, lack: Lack, shards: usize) -> String {
+    const RETURN: &str = "Start the absent or emptied nodes on their own latest data folders. If a \
+        majority of those is gone, see `hearth cluster recover`.";
+    let (cause, advice) = match lack {
+        Lack::Empty => ("it has no copy of them, as on an empty data folder", RETURN),
+        Lack::Loss => ("its data folder is an old image, or is damaged", RETURN),
+        Lack::Copy => (
+            "its data folder is a copy",
+            "Start any absent nodes. If most folders are copies, run `hearth cluster moved` if they \
+             were moved with all that they held, or else `hearth cluster recover`.",
+        ),
+    };
+    format!(
+        "Node {node} cannot vote in {shards} shard(s) without a leader, since {cause}. {advice}"
+    )
 }
 
 /// Whom `member` waits for, and why any of those that are running will not do.
@@ -453,7 +475,8 @@ fn wait_of(member: &Member, overview: &Overview) -> String {
 fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
     ensure!(
         overview.shards > 0,
-        "node {} has not heard from a cluster yet; start the other nodes",
+        "node {} has not heard from a cluster yet; start the other nodes. If they run, then this \
+         node's data folder is empty and no majority can fill it, so ask one of them",
         overview.node
     );
     let row = |member: &Member| {
@@ -509,6 +532,10 @@ fn show(overview: &Overview, out: &mut impl Write) -> Result<()> {
     for member in &overview.nodes {
         if !member.awaits.is_empty() {
             writeln!(out, "{}", wait_of(member, overview))?;
+        }
+        // For a node that is awaited, the advice is already given.
+        for (lack, shards) in member.lacks.iter().filter(|_| !member.empty) {
+            writeln!(out, "{}", lack_of(member.node, *lack, *shards))?;
         }
         for warning in member.erasing.warnings() {
             writeln!(out, "Node {} {warning}", member.node)?;
