@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::harness::{Cli, Dev, Fields, Tab, eventually};
 
 pub(crate) fn reasons(moderator: &Cli, group: &str) -> Vec<Value> {
     moderator
@@ -134,4 +134,22 @@ fn reports_and_reasons_return_after_a_loss_and_both_logs_pass_an_audit() {
         owner.ok(&["export", log, export]);
         owner.ok(&["audit", export]);
     }
+}
+
+#[test]
+fn a_moderators_pages_finish_loading_before_the_first_report_and_count_it_afterwards() {
+    let dev = Dev::start();
+    let (owner, reporter) = dev.members();
+    let group = &owner.found_with(&[&reporter]);
+    let post = &owner.post(group, "cheap watches");
+    let (mut tab, place) = (Tab::open(&owner), format!("group={group}&page=members"));
+    let mut shows = |count: bool| {
+        let page = tab.look(&place).1;
+        let link = page.split("<a ").find(|it| it.contains("page=reports"));
+        let link = link.and_then(|it| it.split("</a>").next());
+        !page.contains("Loading…") && link.is_some_and(|it| it.contains(">1</span>") == count)
+    };
+    eventually("the page is whole", || shows(false));
+    reporter.ok(&["report", post, "an advert"]);
+    eventually("it counts the report", || shows(true));
 }

@@ -390,8 +390,13 @@ impl Look<'_> {
     /// How many reports by others are open in a group. No read mark ever passes one.
     pub(in crate::web) fn open_reports(&self, group: GroupId) -> u32 {
         let log = Within::reports(group).log();
+        let is_held = {
+            let (link, did) = (&mut self.app.link.lock(), &self.me.did);
+            let core = link.view_for(group, did).and_then(View::core);
+            core.is_some_and(|it| it.has_reports) && link.view_for(log, did).is_some()
+        };
         // Until the first report there is no such log, and a page would wait for it for ever.
-        if self.app.link.lock().view_for(log, &self.me.did).is_none() {
+        if !is_held {
             return 0;
         }
         self.unread(log).pop().map_or(0, |it| it.posts)
