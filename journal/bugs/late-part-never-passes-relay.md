@@ -13,4 +13,4 @@
 ## What is left
 
 The new tests first had all connections share 2,300 bytes a second, with no fairness between them. Four of ten copies failed even with the fix, because a dial or a link starved.
-That is a known issue. The tests now give each connection that rate, so that they show only the part's age.
+That has since been [fixed](part-begins-anew-at-a-relay.md). The tests now give each connection that rate, so that they show only the part's age.

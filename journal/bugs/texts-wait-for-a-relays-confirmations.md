@@ -18,6 +18,6 @@ With 24 at once, 8 of 14 failed before, and 2 of 10 with the old threshold. In a
 
 We first suspected the clients' holding back while the host is late. The traces cleared it in these failures, since the views were still fresh when they asked.
 
-**Left:** a crowd of more than 8 who are looking still takes the slow way after a fault.
+**Left:** a crowd of more than 8 who are looking still took the slow way after a fault, until it [asked jointly](crowd-waits-for-an-unconfirmed-feed.md).
 
 **Test:** `vanished_and_crawling_nodes_cost_time_but_no_promise`, which is unchanged, and shows this only on a crowded machine. The test of a kept text in `tests/server/mirror.rs` now has a crowd.

@@ -3,7 +3,10 @@
 //! Safety: a part may go to whoever may have the record that pins it. So for every call a node's door
 //! is asked for that record, in the caller's name, and parts are given from here only if it came.
 //! They are forgotten [`KEEP`] after the door was last asked and said so, well within the time in
-//! which a retraction must hold.
+//! which a retraction must hold, or else once the calls that were waiting for them have ended.
+//!
+//! On a thin line a part takes so long that its caller may reconnect meanwhile. So a fetch goes on without its caller,
+//! and whoever asks for the same part waits for it. A second copy would only slow the first.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -15,9 +18,11 @@ use hearth_core::wire::call::{BodyRef, GetBodies, GetParts, Method, Part, Parts}
 use hearth_core::wire::{Call, Problem, Reply};
 use hearth_core::{Blob, Cid, GroupId};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cleared, REQUEST_BYTES};
+use crate::turns::{Line, stopping};
 
 const KEEP: Duration = Duration::from_secs(20);
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
@@ -40,7 +45,9 @@ type Permitted = (Instant, Arc<Kept>);
 struct Kept {
     parts: Mutex<HashMap<Cid, Blob>>,
     /// Held while any are fetched, so that readers who ask together wait for one copy.
-    fetching: tokio::sync::Mutex<()>,
+    fetching: Arc<tokio::sync::Mutex<()>>,
+    /// What each fetch has asked for. Its channel closes when it ends.
+    coming: Mutex<Vec<(Vec<Cid>, watch::Receiver<()>)>>,
     all_bytes: Arc<AtomicUsize>,
 }
 
@@ -52,12 +59,20 @@ impl Attachments {
         attachments
     }
 
-    /// Answers `get`. `ask` makes a call upstream, for the same asker.
-    pub(crate) async fn answer<F: Future<Output = Result<Cleared<Reply>, Problem>>>(
+    /// Answers `get`. `ask` makes a call upstream, for the same asker. So does `ask_apart`, whose call may outlast this.
+    pub(crate) async fn answer<F, A>(
         &self,
         get: GetParts,
+        line: Line<'_>,
         ask: impl Fn(Call) -> F,
-    ) -> Result<Cleared<Reply>, Problem> {
+        ask_apart: impl FnOnce(Call) -> A,
+    ) -> Result<Cleared<Reply>, Problem>
+    where
+        F: Future<Output = Result<Cleared<Reply>, Problem>>,
+        A: Future<Output = Result<Cleared<Reply>, Problem>> + Send + 'static,
+    {
+        // First, since that fetch may be starving the link on which the door is asked.
+        let _kept = self.wait_for_fetch(&get).await;
         let (group, post, asked) = (get.group, get.post, Instant::now());
         let refs = vec![post];
         let record = GetBodies::output(
@@ -75,17 +90,30 @@ impl Attachments {
             return ask(get.into_call()).await;
         };
         if !kept.has(&get.parts) {
-            let _turn = timeout(TURN_WAIT, kept.fetching.lock()).await;
+            let turn = timeout(TURN_WAIT, kept.fetching.clone().lock_owned()).await;
             if !kept.has(&get.parts) {
-                let reply = ask(get.into_call()).await?;
-                kept.add(&reply);
-                return Ok(reply);
+                let _place = line.upstream().await?;
+                let (under_way, call) = (kept.expect(&get.parts), ask_apart(get.into_call()));
+                let fetch = tokio::spawn(async move {
+                    let reply = call.await.inspect(|it| kept.add(it));
+                    drop((turn, under_way));
+                    reply
+                });
+                return fetch.await.map_err(stopping)?;
             }
         }
         let (seq, parts) = (record.seq, kept.take(&get.parts));
         count!("parts_from_memory", parts.len());
         let stale = false;
         Ok(Cleared(Reply::GetParts(Parts { seq, stale, parts }.into())))
+    }
+
+    /// Waits for a fetch of any of these parts, if one is under way. What it has brought stays while the result is held.
+    async fn wait_for_fetch(&self, get: &GetParts) -> Option<Arc<Kept>> {
+        let kept = self.posts.lock().get(&(get.group, get.post))?.1.clone();
+        let mut ends = kept.fetch_of(&get.parts)?;
+        ends.changed().await.ok();
+        Some(kept)
     }
 
     fn renew(&self, key: (GroupId, BodyRef), asked: Instant) -> Option<Arc<Kept>> {
@@ -97,6 +125,7 @@ impl Attachments {
             let kept = Kept {
                 parts: Mutex::default(),
                 fetching: Default::default(),
+                coming: Mutex::default(),
                 all_bytes: self.size_bytes.clone(),
             };
             (asked, Arc::new(kept))
@@ -108,13 +137,32 @@ impl Attachments {
 
 async fn sweep(attachments: Weak<Attachments>) {
     while let Some(all) = attachments.upgrade() {
-        (all.posts.lock()).retain(|_, (permitted, _)| permitted.elapsed() < KEEP);
+        let stays = |(permitted, kept): &Permitted| {
+            permitted.elapsed() < KEEP || Arc::strong_count(kept) > 1
+        };
+        all.posts.lock().retain(|_, it| stays(it));
         drop(all);
         sleep(SWEEP_PERIOD).await;
     }
 }
 
 impl Kept {
+    /// Notes a fetch, which is under way until the result is dropped.
+    fn expect(&self, parts: &[Cid]) -> watch::Sender<()> {
+        let ((under_way, ends), mut coming) = (watch::channel(()), self.coming.lock());
+        coming.retain(|it| it.1.has_changed().is_ok());
+        coming.push((parts.to_vec(), ends));
+        under_way
+    }
+
+    /// The first fetch under way that brings any of `wanted`.
+    fn fetch_of(&self, wanted: &[Cid]) -> Option<watch::Receiver<()>> {
+        let coming = self.coming.lock();
+        let mut under_way = coming.iter().filter(|it| it.1.has_changed().is_ok());
+        let fetch = under_way.find(|it| it.0.iter().any(|cid| wanted.contains(cid)));
+        fetch.map(|it| it.1.clone())
+    }
+
     fn has(&self, wanted: &[Cid]) -> bool {
         let parts = self.parts.lock();
         wanted.iter().all(|it| parts.contains_key(it))

@@ -47,6 +47,8 @@ const UNANSWERED_PAUSE_MS: u32 = 2_000;
 const SILENCE: Duration = Duration::from_secs(3);
 /// How many times as long a link with guests, or amid a message, may be silent while the upstream is heard on another.
 const CROWDED_SILENCES: u32 = 7;
+/// A message that has been arriving for this long may be taking the whole line, and excuses such a link until it ends.
+const CRAWL: Duration = Duration::from_secs(10);
 /// How long a node may take to begin a reply. Fetching bodies from their owners is the slowest.
 const CALL_WAIT: Duration = Duration::from_secs(20);
 
@@ -581,13 +583,16 @@ async fn unless_silent<T>(
 ) -> std::io::Result<T> {
     let (mut next, has_guests) = (pin!(next), matches!(lane, Lane::Live | Lane::Bulk));
     let is_crowded = || vigil.heard.lock().elapsed() < SILENCE / 2;
-    for _ in 1..CROWDED_SILENCES {
+    let is_starved = || (vigil.crawled.lock()).is_some_and(|at| at.elapsed() < SILENCE);
+    let mut silences = 0;
+    loop {
+        silences += 1;
+        let is_excused = || silences < CROWDED_SILENCES && is_crowded() || is_starved();
         match ear.within(SILENCE, &mut next).await {
-            Err(_) if (has_guests || ear.is_amid()) && is_crowded() => {}
+            Err(_) if (has_guests || ear.is_amid()) && is_excused() => {}
             done => return done,
         }
     }
-    ear.within(SILENCE, next).await
 }
 
 /// Whether a message says all that a pong would. A server that has lost its majority soon has none of these to send.
@@ -610,12 +615,17 @@ async fn watch(
 ) -> anyhow::Result<()> {
     let (mut beats, mut silence, mut idle_beats) = (interval(BEAT), Duration::ZERO, 0);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut is_pinged = false;
+    let (mut is_pinged, mut amid) = (false, Duration::ZERO);
     loop {
         beats.tick().await;
         let is_heard = ear.take_bytes() > 0;
         if is_heard {
             *vigil.heard.lock() = Instant::now();
+        }
+        let has_worked = is_at_work.swap(false, Relaxed);
+        amid = (amid + BEAT) * u32::from(ear.is_amid() && !has_worked);
+        if is_heard && amid >= CRAWL {
+            *vigil.crawled.lock() = Some(Instant::now());
         }
         if lane == Lane::Bulk {
             // Its pings stand behind backlog, so their delay says nothing of the server.
@@ -637,7 +647,7 @@ async fn watch(
         // Pongs would pile up behind a long message, and take a thin line from it.
         let is_backed_up = ear.is_amid() || silence >= IDLE_BEATS * BEAT;
         is_pinged |= !is_idle;
-        idle_beats = if is_at_work.swap(false, Relaxed) || is_idle || is_backed_up {
+        idle_beats = if has_worked || is_idle || is_backed_up {
             (idle_beats + 1) % IDLE_BEATS
         } else {
             0
@@ -747,4 +757,39 @@ async fn deliver(
 pub(super) fn lost() -> Problem {
     ProblemCode::Unavailable
         .because("the server that holds this group stopped answering; try again soon")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For how long a link with guests is silent before it ends, while another brings bytes for half a minute.
+    async fn silence_beside(is_one_message: bool) -> Duration {
+        let (vigil, began) = (Vigil::default(), Instant::now());
+        let [own, other] = [(); 2].map(|()| Ear::default());
+        let (is_at_work, waiting, ping) = Default::default();
+        let bring = async {
+            while began.elapsed() < 10 * SILENCE {
+                other.arriving(1_400);
+                if !is_one_message {
+                    other.rest();
+                }
+                sleep(5 * BEAT).await;
+            }
+            other.rest();
+            std::future::pending().await
+        };
+        tokio::select! {
+            _ = unless_silent(Lane::Live, &own, &vigil, std::future::pending::<()>()) => {}
+            _ = watch(Lane::Calls, (&other, &is_at_work), &waiting, &vigil, &ping) => {}
+            () = bring => {}
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_with_guests_outlasts_the_one_message_that_starves_it() {
+        assert_eq!(silence_beside(false).await, CROWDED_SILENCES * SILENCE);
+        assert!((10 * SILENCE..=12 * SILENCE).contains(&silence_beside(true).await));
+    }
 }

@@ -33,6 +33,8 @@ pub(super) struct Vigil {
     pub(super) excuses: Mutex<Excuses>,
     /// When bytes last came on any of its links.
     pub(super) heard: Mutex<Instant>,
+    /// When bytes last came of a message that had been arriving for many seconds.
+    pub(super) crawled: Mutex<Option<Instant>>,
     /// When it last said that the whole host is late.
     pub(super) said_late: Mutex<Option<Instant>>,
     pub(super) trials: Mutex<Trials>,
@@ -47,6 +49,7 @@ impl Default for Vigil {
             faulted: Mutex::new(None),
             excuses: Mutex::default(),
             heard: Mutex::new(Instant::now()),
+            crawled: Mutex::new(None),
             said_late: Mutex::new(None),
             trials: Mutex::new(Trials::new()),
             shunned_until: Mutex::new(Instant::now()),

@@ -49,6 +49,7 @@ mod proofs;
 mod reader;
 mod reboots;
 mod recovery;
+mod refetching;
 mod relay;
 mod revoked;
 mod seeking;
