@@ -2,7 +2,7 @@
 
 - **Found by** [a check of the promises](../checking-after-tickets.md#the-feed-that-stops).
 - **Cause.** The door read texts on its caller's thread, with no deadline. A few such reads took all the threads of a class of work, or the thread of a feed.
-- **Fix.** `Shelf::get_all_soon` takes what is in memory, which `preadv2` with `RWF_NOWAIT` tells, and leaves the rest to a thread of its own. The caller waits a second at most.
+- **Fix.** `Shelf::get_all_soon` takes what is in memory, which `preadv2` with `RWF_NOWAIT` tells, and leaves the rest to a thread of its own. The caller waits two seconds at most.
   While that read is overdue, no other is begun on its disk. A late text is never taken for missing: a frame goes without it, and a reply says `stale`.
   Frames, views, replies, refills and hand-overs all read so. Sweeps, lending and a stalled replica's erasing still wait for the disk.
 - **Options that lost, by reasoning alone.** A deadline around each caller would leave the hung threads in their classes. To hand every read to another thread would add two wake-ups to each view.

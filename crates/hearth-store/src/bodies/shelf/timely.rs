@@ -16,8 +16,8 @@ use parking_lot::{Condvar, Mutex};
 use super::{Shelf, key};
 use crate::bodies::segment::{self, Place};
 
-/// The longest that a caller waits for the disk.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// The longest that a caller waits for the disk. One that is only busy should answer sooner.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Counts the reads of one disk that have outlasted their callers' patience, and have yet to end.
 pub(in crate::bodies) type Overdue = Arc<AtomicUsize>;
