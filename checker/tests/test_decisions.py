@@ -63,6 +63,26 @@ class Story:
         self.answer(text, {"rejected": {"reason": "dependency_rejected"}})
         return text
 
+    def refused_post(self) -> Edit:
+        """One that is rejected for its own sake, while the channel is read-only."""
+        for read_only in (True, False):
+            limit = {"channel": self.channel.id, "readOnly": read_only}
+            self.save(self.write("owner", b"own", limitChannel=limit))
+            if read_only:
+                text = self.post()
+                self.answer(text, {"rejected": {"reason": "read_only", "cause": len(self.log)}})
+        return text
+
+    def stop_copy(self, first: Edit) -> Edit:
+        copy = self.post()
+        copy.first = first.id
+        self.answer(copy, {"rejected": {"reason": "dependency_rejected"}})
+        return copy
+
+    def tick(self) -> None:
+        """Saves an entry, whose time shows that the rejections so far are past."""
+        self.save(self.post("owner", b"own"))
+
     def complaints(self) -> list[str]:
         """The first word of each, which names its edit."""
         output = {"seq": len(self.log), "frame": {"sections": [{"entries": encode(self.log)}]}}
@@ -80,6 +100,22 @@ def test_a_text_may_fail_with_a_ban_that_its_device_had_not_heard_of() -> None:
     story = Story()
     story.fail(story.ban(), story.post())
     assert story.complaints() == []
+
+
+def test_so_may_the_first_copy_of_each_text_that_was_rejected_for_something_else() -> None:
+    story = Story()
+    firsts = [story.refused_post(), story.refused_post()]
+    tell_by_a_rejection(story)
+    for first in firsts:
+        story.stop_copy(first)
+    assert story.complaints() == []
+
+
+def tell_by_a_rejection(story: Story) -> None:
+    ban = story.ban()
+    story.answer(ban, {"rejected": {"reason": "not_permitted"}})
+    story.answer(story.post(), {"rejected": {"reason": "dependency_rejected"}})
+    story.tick()
 
 
 def test_not_in_a_public_group() -> None:
@@ -123,6 +159,27 @@ def its_device_has_posted_since_the_failure(story: Story) -> Edit:
     return story.fail(ban, story.post())
 
 
+def the_text_is_a_second_copy(story: Story) -> Edit:
+    first = story.refused_post()
+    tell_by_a_rejection(story)
+    story.stop_copy(first)
+    return story.stop_copy(first)
+
+
+def the_copy_is_from_after_the_failed_device_went_on(story: Story) -> Edit:
+    first = story.refused_post()
+    tell_by_a_rejection(story)
+    story.save(story.post(key=PHONE))
+    return story.stop_copy(first)
+
+
+def the_copy_is_from_a_device_that_no_rejection_told(story: Story) -> Edit:
+    first, ban = story.refused_post(), story.ban()
+    story.answer(ban, {"rejected": {"reason": "not_permitted"}})
+    story.save(story.post())
+    return story.stop_copy(first)
+
+
 @pytest.mark.parametrize(
     "bend",
     [
@@ -133,6 +190,9 @@ def its_device_has_posted_since_the_failure(story: Story) -> Edit:
         what_failed_shuts_nobody_out,
         a_revoked_device_wrote_the_ban,
         its_device_has_posted_since_the_failure,
+        the_text_is_a_second_copy,
+        the_copy_is_from_after_the_failed_device_went_on,
+        the_copy_is_from_a_device_that_no_rejection_told,
     ],
 )
 def test_any_other_such_rejection_is_caught(bend: Callable[[Story], Edit]) -> None:

@@ -18,6 +18,8 @@ class Decisions:
     def __init__(self, facts: Facts, replay: Replay) -> None:
         self.facts, self.replay = facts, replay
         self.rejections = {id: v["rejected"] for id, v in facts.verdicts.items() if "rejected" in v}
+        self.warned: set[tuple[str, bytes]] = set()
+        """By author and first sending: the texts of which the host has guarded a copy."""
         # A rejection has no number, so these bars were set at an unknown point in the log.
         self.unnumbered_bars = {
             bar_of(facts.edits[id])
@@ -82,7 +84,10 @@ class Decisions:
     def unheard_by(self, text: Edit) -> list[bytes]:
         """The failures of its author's other devices that the host may add to a text's guards."""
         earlier = self.rejections.get(text.first or b"", {}).get("reason")
-        is_in_spite = text.first and earlier in (None, "dependency_rejected", "abandoned")
+        is_in_spite = text.first and (
+            earlier in (None, "dependency_rejected", "abandoned")
+            or (text.author, text.first) in self.warned
+        )
         if is_in_spite or choice(text.action)[0] not in ("post", "revise"):
             return []
         failed = self.replay.group.failed.values()
@@ -100,9 +105,11 @@ class Decisions:
             id
             for id, it in self.rejections.items()
             if it["reason"] == "dependency_rejected" and edits[id].key == text.key
+            if id != text.id and edits[id].created > failure.created
+            if self.facts.first_sent[id] < self.facts.decided[text.id]
         }
         if stopped and text.first:
-            return text.created > failure.created
+            return failure.created < text.created < self.went_on(failure)
         link = edits.get(text.after or b"")
         while stopped and link and link.created > failure.created:
             if link.created < heard or link.id in stopped:
@@ -113,24 +120,32 @@ class Decisions:
     def heard(self, failure: Edit, text: Edit) -> float:
         """A time, in microseconds, by which the host surely took a text's device to know."""
         facts, failed = self.facts, self.rejected_by(failure)
+        later = self.texts_since(text.key, failure.created)
         times = [failed if text.after == failure.id else inf]
-        later = {
-            id: it
-            for id, it in facts.edits.items()
-            if it.key in (text.key, failure.key)
-            and it.created > (failure.created if it.key == text.key else failed)
-            and choice(it.action)[0] in ("post", "revise")
-        }
-        entries = facts.log[facts.at_most(facts.decided[failure.id]) :]
-        times += [entry.time * 1000 for entry in entries if entry.id in later]
+        times += [self.went_on(failure), self.first_saved(later, failure)]
         times += [
             self.rejected_by(it)
             for id, it in later.items()
-            if it.key == text.key
-            and self.rejections.get(id, {}).get("reason") == "dependency_rejected"
+            if self.rejections.get(id, {}).get("reason") == "dependency_rejected"
             and facts.first_sent[id] > facts.decided[failure.id]
         ]
         return min(times)
+
+    def went_on(self, failure: Edit) -> float:
+        """The same for all of its author's devices: the one that failed has posted since."""
+        return self.first_saved(self.texts_since(failure.key, self.rejected_by(failure)), failure)
+
+    def texts_since(self, key: bytes, date: float) -> dict[bytes, Edit]:
+        return {
+            id: it
+            for id, it in self.facts.edits.items()
+            if it.key == key and it.created > date and choice(it.action)[0] in ("post", "revise")
+        }
+
+    def first_saved(self, texts: Container[bytes], failure: Edit) -> float:
+        """The host's time, in microseconds, of the first of these that followed a failure."""
+        entries = self.facts.log[self.facts.at_most(self.facts.decided[failure.id]) :]
+        return min((entry.time * 1000 for entry in entries if entry.id in texts), default=inf)
 
     def has_rival(self, needless: Edit) -> bool:
         """Whether someone else may have imposed the same before this edit was rejected."""
@@ -187,7 +202,10 @@ class Decisions:
         if self.facts.may_recall_revoking(edit.author, edit.key):
             outcomes.append({"reason": "key_revoked"})
         if given == {"reason": "dependency_rejected"} and (unheard := self.unheard_by(edit)):
-            outcomes += self.outcomes(replace(edit, guards=unheard), times[0])
+            guarded = list(self.outcomes(replace(edit, guards=unheard), times[0]))
+            if edit.first and given in guarded and given not in outcomes:
+                self.warned.add((edit.author, edit.first))
+            outcomes += guarded
         if given["reason"] == "conflict" and not edit.first:
             outcomes += self.lifts_anothers(edit, times[0])
         if given not in outcomes and seq < last:

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use data_encoding::BASE64_NOPAD;
-use hearth_core::wire::Call;
+use hearth_core::wire::{Anchored, Belonging, Call, Steer, Steered};
 use hearth_core::*;
 use ipld_core::ipld::Ipld;
 use serde_json::{Value, json};
@@ -132,4 +132,49 @@ fn every_call_reason_and_permission_is_in_a_lexicon() {
         defs["roleSpec"]["properties"]["permissions"]["items"]["knownValues"],
         json!(Permission::ALL)
     );
+}
+
+/// Panics unless `value` has exactly the fields and types that `schema` gives. Its `ref`s name others of `defs`.
+fn assert_fits(value: &Ipld, schema: &Value, defs: &Value) {
+    match (schema["type"].as_str().unwrap(), value) {
+        ("ref", _) => assert_fits(value, &defs[&schema["ref"].as_str().unwrap()[1..]], defs),
+        ("object", Ipld::Map(fields)) => {
+            let properties = schema["properties"].as_object().unwrap();
+            assert_eq!(fields.len(), properties.len(), "{value:?}");
+            for (name, schema) in properties {
+                assert_fits(&fields[name], schema, defs);
+            }
+        }
+        ("array", Ipld::List(items)) if !items.is_empty() => {
+            (items.iter()).for_each(|it| assert_fits(it, &schema["items"], defs));
+        }
+        ("bytes", Ipld::Bytes(bytes)) => assert_eq!(schema["maxLength"], bytes.len()),
+        ("integer", Ipld::Integer(_)) | ("string", Ipld::String(_)) => {}
+        _ => panic!("{value:?} is no {schema}"),
+    }
+}
+
+#[test]
+fn steerings_messages_have_the_form_of_their_lexicon_and_the_longest_question_can_be_sent() {
+    let text = read("lexicons/example/hearth/connect.json").unwrap();
+    let defs = &serde_json::from_str::<Value>(&text).unwrap()["defs"];
+    let (token, url, anchor) = (1, String::from("wss://relay.example"), GroupId([7; 20]));
+    let (clients, pool) = (u32::MAX, Some(0));
+    let answer = Steered {
+        token,
+        pools: vec![vec![url.clone()]],
+        clients: vec![Belonging { anchor, pool }],
+    };
+    let question = Steer {
+        token,
+        url,
+        census: vec![Anchored { anchor, clients }; Steer::ITEMS],
+        clients: vec![vec![anchor; Steer::GROUPS]; Steer::ITEMS],
+    };
+    let (asked, answered) = (cbor::encode(&question), cbor::encode(&answer));
+    assert!(asked.len() < limits::CLIENT_MESSAGE_BYTES / 2);
+    assert_fits(&cbor::decode(&asked).unwrap(), &defs["steer"], defs);
+    assert_fits(&cbor::decode(&answered).unwrap(), &defs["steered"], defs);
+    assert_eq!(cbor::decode(&asked), Ok(question));
+    assert_eq!(cbor::decode(&answered), Ok(answer));
 }

@@ -1,5 +1,7 @@
 //! What a relay answers by itself, and that nobody gets past a closing by asking a relay that has yet to hear of it.
 
+use std::time::{Duration, Instant};
+
 use hearth_core::page::{Waiver, Waivers};
 use hearth_core::wire::call::{
     BodyRef, FindPosts, GetAttestations, GetBodies, GetLog, GetMembers, GetSummary, GetWitnessed,
@@ -19,6 +21,9 @@ use crate::loss::{key_with_serial, lose_entries, start_epoch, waive};
 use crate::reader::{QUIET, Reader, after, connect};
 use crate::support::{Client, Cluster, Group, Member, eventually};
 use crate::wire::Wire;
+
+/// The least that a relay waits for its feed before it gives a call up.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
 
 /// A group whose members two chained relays have mirrored.
 struct Mirrored {
@@ -228,28 +233,35 @@ async fn a_relay_lets_members_in_and_finds_posts_without_a_call_to_a_node() {
 
 #[tokio::test]
 async fn a_relay_gives_the_entries_that_a_summary_names_without_a_call_and_none_after_a_ban() {
-    let (mut it, member) = (Mirrored::start(1, true).await, Member::new());
-    let (group, owner) = (it.group, it.owner.by_root_key());
-    it.join(&member).await;
-    let (post, _) = it.writer.post(&member, group, b"regretted").await;
-    let (_, seq) = (it.writer.act(&member, group, Action::Retract { post })).await;
-    it.until_relays_reach(seq).await;
-    let mut client = connect(it.relays[0].address()).await;
-    client.summary(group, 0, Some(&member)).await.unwrap();
-    let entry = |seq: Seq| GetLog {
+    let entry_of = |group: Group, seq: Seq| GetLog {
         group: group.id,
         after: seq - 1,
         limit: Some(1),
         evidence: false,
     };
-    let at_node = it.writer.call(entry(seq), Some(&member)).await.unwrap();
-    // A node would have confirmed it. A relay that is held up for seconds leaves the call to one.
-    eventually("the relay answers", async || {
-        let at_relay = client.call(entry(seq), Some(&member)).await.unwrap();
+    let member = Member::new();
+    // Only a relay that has waited in vain may leave the call to a node. All then begins anew, so the call is still a first.
+    let (mut it, mut client, seq) = eventually("a relay answers", async || {
+        let mut it = Mirrored::start(1, true).await;
+        let group = it.group;
+        it.join(&member).await;
+        let (post, _) = it.writer.post(&member, group, b"regretted").await;
+        let (_, seq) = (it.writer.act(&member, group, Action::Retract { post })).await;
+        it.until_relays_reach(seq).await;
+        let mut client = connect(it.relays[0].address()).await;
+        client.summary(group, 0, Some(&member)).await.unwrap();
+        let entry = entry_of(group, seq);
+        let at_node = it.writer.call(entry.clone(), Some(&member)).await.unwrap();
+        let asked = Instant::now();
+        let at_relay = client.call(entry, Some(&member)).await.unwrap();
         assert_eq!(at_relay.frame, at_node.frame);
-        at_relay.stale.then_some(())
+        // A node would have confirmed it.
+        assert!(at_relay.stale || asked.elapsed() >= LEAST_WAIT);
+        at_relay.stale.then_some((it, client, seq))
     })
     .await;
+    let (group, owner) = (it.group, it.owner.by_root_key());
+    let entry = |seq| entry_of(group, seq);
     let stranger = client.call(entry(seq), Some(&Member::new())).await;
     assert_eq!(stranger.unwrap_err().error, ProblemCode::Forbidden);
 

@@ -323,20 +323,24 @@ async fn a_group_that_nobody_watches_is_sealed_for_a_poll_until_it_is_probed() {
         for _ in 0..4 {
             last = writer.post(&owner, group, b"unseen").await.1;
         }
-        // On a busy machine a round may end unconfirmed, or before the frame has come.
+        // One poll that is confirmed must bring them all. On a busy machine a round may end unconfirmed.
         reader.client.send_resting_poll().await;
-        let (mut frames, mut has_all) = (0, false);
-        loop {
+        let (mut frames, mut has_all, mut is_confirmed) = (0, false, false);
+        while !(has_all && is_confirmed) {
             match reader.client.receive().await.expect("still open") {
                 ServerMessage::Frame(it) => {
                     frames += 1;
                     has_all |= it.header.unverified().unwrap().last == last;
                 }
-                ServerMessage::Heads(_) if has_all => return frames,
+                ServerMessage::Heads(it) if it.unconfirmed.is_empty() => {
+                    assert_eq!(Vec::from_iter(it.heads.iter().map(|it| it.seq)), [last]);
+                    is_confirmed = true;
+                }
                 ServerMessage::Heads(_) => reader.client.send_resting_poll().await,
                 _ => {}
             }
         }
+        frames
     };
     // The node hears that nobody watches with the second poll, and a pump's tick may split the posts.
     let are_together = async || (frames_of_four_posts(&mut reader).await == 1).then_some(());

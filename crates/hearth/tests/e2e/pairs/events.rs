@@ -4,7 +4,7 @@ use std::fs;
 
 use rand::prelude::*;
 
-use super::{Device, HOUSE, MODERATOR, Post, Power, ROLE, STAFFED, Story};
+use super::{Device, Features, HOUSE, MODERATOR, Post, Power, ROLE, STAFFED, Story};
 use crate::harness::{Cli, Fields, PENDING, REJECTED, Ran, eventually};
 use crate::home_disks::fill;
 use crate::keys::add_device;
@@ -12,7 +12,8 @@ use crate::keys::add_device;
 impl Story {
     pub(super) fn draw_event(&mut self) {
         let member = self.rng.random_range(0..self.members.len());
-        match self.rng.random_range(0..34) {
+        let has_more = self.features == Features::PrivateChannel;
+        match self.rng.random_range(0..if has_more { 34 } else { 30 }) {
             0..5 => self.post(member),
             5..7 => self.revise(member),
             7..9 => self.retract(member),
@@ -35,7 +36,7 @@ impl Story {
             25 => self.recover(member),
             26 => self.back_up(),
             27..29 => self.restore(),
-            29..31 => self.give_or_take_role(member),
+            29..31 if has_more => self.give_or_take_role(member),
             31..33 => self.report(member),
             _ if self.free_disk() => {}
             _ => {

@@ -1,7 +1,8 @@
 //! Members' records through random sequences of events, since most faults come where two features meet.
 //!
 //! Three members begin on one shared personal server, the *house*, whose disk is small. A moderator on
-//! another server owns a public group, a private one, and one whose `general` is a private channel. A seed draws the [events], though not their timing.
+//! another server owns a public group and a private one. A seed draws the [events], though not their timing.
+//! Each seed is told again with more [features](Features), so that a new kind of event makes no older one rarer.
 //! Each `flush` that exits with 0 is [checked](checks) at once, and everything is at the end.
 //!
 //! `PAIRS_SEEDS=100..300 PAIRS_JOBS=8 cargo test -p hearth --test e2e pairs:: -- --nocapture` runs other seeds.
@@ -24,6 +25,13 @@ const MODERATOR: &str = "home-b";
 /// Which of the groups has the private channel, and the role that it is for.
 const STAFFED: usize = 2;
 const ROLE: &str = "staff";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Features {
+    Basic,
+    /// There are also reports, and a third group whose `general` is a private channel.
+    PrivateChannel,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Power {
@@ -75,7 +83,8 @@ struct Story {
     outside: TempDir,
     rng: SmallRng,
     moderator: Cli,
-    groups: [String; 3],
+    features: Features,
+    groups: Vec<String>,
     members: Vec<Member>,
     servers: BTreeMap<String, Power>,
     posts: Vec<Post>,
@@ -89,7 +98,7 @@ struct Story {
 }
 
 impl Story {
-    fn begin(seed: u64) -> Self {
+    fn begin(seed: u64, features: Features) -> Self {
         let mut dev = Dev::start();
         dev.kill("home-a");
         let disk = Volume::open(&dev.dir().join(HOUSE), 32 << 20).unwrap();
@@ -97,11 +106,8 @@ impl Story {
         house.housemate("operator");
         let residents = ["ann", "bo", "cy"].map(|name| house.housemate(name));
         let all = &residents.each_ref();
-        let groups = [
-            moderator.found_with(all),
-            moderator.found_private_with(all),
-            moderator.found_with(all),
-        ];
+        let mut groups = vec![moderator.found_with(all), moderator.found_private_with(all)];
+        groups.extend((features == Features::PrivateChannel).then(|| moderator.found_with(all)));
         let member = |cli: &Cli| {
             let phrase = cli.ok(&["key", "phrase"]).text("phrase");
             let (did, devices) = (cli.did(), vec![Device::new(HOUSE, cli.typing(&phrase))]);
@@ -114,7 +120,7 @@ impl Story {
         };
         // For odd seeds a restore can lose the channel itself.
         let mut steps: [&dyn Fn(); 2] = [
-            &|| open_private_channel(&moderator, &groups[STAFFED], all),
+            &|| _ = (groups.get(STAFFED)).map(|it| open_private_channel(&moderator, it, all)),
             &|| dev.back_up_host(),
         ];
         steps.rotate_left(seed as usize % 2);
@@ -125,6 +131,7 @@ impl Story {
             outside: tempfile::tempdir().unwrap(),
             rng: SmallRng::seed_from_u64(seed),
             moderator,
+            features,
             groups,
             members: residents.iter().map(member).collect(),
             servers: [(HOUSE.into(), Power::Online)].into(),
@@ -132,7 +139,7 @@ impl Story {
             reports: Vec::new(),
             serial: 0,
             is_restored: false,
-            diary: vec![format!("The story of seed {seed}:")],
+            diary: vec![format!("The story of seed {seed}, {features:?}:")],
         }
     }
 
@@ -187,9 +194,9 @@ impl Drop for Story {
 }
 
 /// Returns whether a seed passes, and says so.
-fn passes(seed: u64) -> bool {
+fn passes(seed: u64, features: Features) -> bool {
     let run = move || {
-        let mut story = Story::begin(seed);
+        let mut story = Story::begin(seed, features);
         (0..6).for_each(|it| story.post(it % 3));
         (0..EVENTS).for_each(|_| story.draw_event());
         story.end()
@@ -202,6 +209,15 @@ fn passes(seed: u64) -> bool {
 
 #[test]
 fn no_sequence_of_events_strands_a_record_or_keeps_a_retracted_one() {
+    tell_all(Features::Basic);
+}
+
+#[test]
+fn no_sequence_with_reports_and_a_private_channel_strands_a_record_or_keeps_a_retracted_one() {
+    tell_all(Features::PrivateChannel);
+}
+
+fn tell_all(features: Features) {
     if !rustix::process::geteuid().is_root() {
         return skip("only root can mount a disk");
     }
@@ -211,7 +227,7 @@ fn no_sequence_of_events_strands_a_record_or_keeps_a_retracted_one() {
     let jobs = std::env::var("PAIRS_JOBS").map_or(3, |it| it.parse().unwrap());
     let work = || {
         let own = std::iter::from_fn(|| seeds.lock().unwrap().next());
-        Vec::from_iter(own.filter(|seed| !passes(*seed)))
+        Vec::from_iter(own.filter(|seed| !passes(*seed, features)))
     };
     let failed = std::thread::scope(|scope| {
         let workers = Vec::from_iter((0..jobs).map(|_| scope.spawn(work)));
