@@ -16,7 +16,7 @@ The log's id is the first 12 bytes of the group's, a fixed mark, and 4 bytes of 
   exclusions and a relay's roster already stop a member of a private group at such an entry, so none of them changed.
 - **Every cause is covered.** The host compares each member whom a run's entries name with the channel's row. So it does not matter whether a new edit, a returning one, a sequel or a reset made the change.
 - **An id grants nothing.** Access goes by `within` in the log's core. Two channels whose ids collide leave the second without a log, and a post to a private channel is rejected in the group's own log.
-- **A loss.** The shard loses the ends of both logs together. The channel's seal waits for one thing, the host's word that the group's seal has gone. A reader must also pass the check of access in the group,
+- **A loss.** The shard loses the ends of both logs together. The channel's seal waits for one thing, the host's word that the group's seal has gone. At first it also [ended with that one](bugs/plain-unseal-opens-private-channel.md), which leaked. A reader must also pass the check of access in the group,
   where devices are vouched for. A relay's roster cannot know that, so it lets nobody into a channel while its group is wary of devices, and asks a node.
 - **A stop.** A run in the group can change a channel, so they stop together and their runs are held in one queue. They are then decided in the order that a sound replica had.
 - **Each log replays alone.** An audit of a channel checks every post's signature and permission against the channel's own entries. It takes the host's word for the copied ones.

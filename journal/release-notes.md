@@ -41,6 +41,7 @@ It now has a few lines for each release, and [the manual](../docs/upgrading.md) 
 - When a zone is lost during a storm, clients leave its servers within about a second, where some took half a minute. An emptied node asks for its texts in a ninth of the bytes.
 - On a host that is late, a crowded group's backlog is no longer left for last.
 - After a restore, the web app tells a private group's members to sign in again, or that the group is sealed. It used to say that they were banned.
+- A private channel stays sealed after a plain `unseal`. It used to open to someone whose ban or loss of the role the host had lost.
 - A command waits for a personal server that is starting for the first time, and says so if it may not read the server's folder.
 - A shard that is only slow answers `busy`, and no longer `no_majority`.
 - A write is stored or refused within five seconds, however silent the host is. `resend` queues its copy without a majority.

@@ -227,6 +227,37 @@ fn an_unseen_loss_of_the_role_keeps_the_channel_sealed_until_its_maker_is_back()
 }
 
 #[test]
+fn it_stays_sealed_when_the_operator_ends_its_groups_seal_and_waives_nobody() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let former = dev.add_home("former");
+    let group = &owner.found_with(&[&holder, &former]);
+    open_back_room(&owner, group, &[&holder, &former]);
+    dev.back_up_host();
+    owner.ok(&["role", "take", group, "staff", &former.did()]);
+    texts(&holder, group);
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
+    holder.post(group, "the group is open again");
+
+    let post = holder.queue(&["post", group, "back", "secret plans"]);
+    eventually("it meets the seal", || {
+        let edit = holder.edit(&post);
+        assert_eq!(edit["status"], "pending");
+        edit["why"] == "sealed"
+    });
+    dev.restart("home-a");
+    eventually("the owner reads it, and the former holder cannot", || {
+        let [owners, formers] = [&owner, &former].map(|it| it.run(&["read", group, "back"]));
+        assert!(!formers.out.contains("secret"));
+        owners.out.contains("secret plans") && formers.code == 1
+    });
+    assert_eq!(dev.files_holding("former", "secret").len(), 0);
+}
+
+#[test]
 fn while_it_is_lost_nothing_that_is_meant_for_it_goes_to_the_groups_own_log() {
     let mut dev = Dev::start();
     let (owner, holder) = dev.members();

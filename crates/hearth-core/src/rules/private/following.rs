@@ -1,8 +1,8 @@
 //! The entries that bring a private channel's log level with its group.
 
 use super::group_seal;
-use super::survey::{Person, Room, Sealing, Survey, core, hiding, name, row};
-use crate::page::{SealStep, Waivers};
+use super::survey::{Person, Room, Survey, core, hiding, name, row};
+use crate::page::SealStep;
 use crate::rules::{Ledger, reset, seal};
 use crate::{Did, Effect, Entry, MemberNo, Profile, RoleNo, Standing, Within};
 
@@ -85,10 +85,13 @@ impl<L: Ledger> Log<'_, L> {
     }
 
     /// Each epoch is marked by a seal, even if the group's is over, since returning edits are placed by it.
+    ///
+    /// It does not end early with the group's. No reader can prove that a role was taken, or that a public group had
+    /// banned someone, so only the return or the waiver of all who could have done so shows who may read a new post.
     fn follow_seal(&mut self) -> Result<(), L::Error> {
         let Survey {
             epoch,
-            sealing,
+            is_sealed,
             host,
             ..
         } = *self.survey;
@@ -112,19 +115,11 @@ impl<L: Ledger> Log<'_, L> {
         if is_due {
             self.step(waits.clone())?;
         }
-        let ended = SealStep::Ended {
-            waive: Waivers::default(),
-        };
-        let now = core(self.ledger)?.seal.as_ref().map(|it| it.ended);
-        let steps = match (now, sealing) {
-            (Some(_), Sealing::None) => vec![met],
-            (None, Sealing::Whole) => vec![waits],
-            (None, Sealing::Ended) => vec![waits, ended],
-            (Some(None), Sealing::Ended) => vec![ended],
-            (Some(Some(_)), Sealing::Whole) => vec![met, waits],
-            _ => Vec::new(),
-        };
-        steps.into_iter().try_for_each(|it| self.step(it))
+        match (core(self.ledger)?.seal.is_some(), is_sealed) {
+            (true, false) => self.step(met),
+            (false, true) => self.step(waits),
+            _ => Ok(()),
+        }
     }
 
     /// The roles have the group's numbers. The channel is number 0 here.

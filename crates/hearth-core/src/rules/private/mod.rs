@@ -17,7 +17,7 @@ mod survey;
 pub use self::survey::Survey;
 use super::Ledger;
 use super::decide::{Case, Ruling, ensure};
-use crate::page::{Awaited, SealStep, Waivers};
+use crate::page::Awaited;
 use crate::{Action, Did, Effect, Entry, PageKey, PublicKey, Reason, limits};
 
 /// The first version of the rules that has private channels.
@@ -69,9 +69,7 @@ pub fn may_enter<L: Ledger>(ledger: &mut L, entry: &Entry) -> Result<bool, L::Er
         | Effect::CloseChannel { channel }
         | Effect::LimitChannel { channel, .. } => channel == 0,
         Effect::Name { .. } => true,
-        _ => {
-            matches!(entry.seal_step(), Some(SealStep::Ended { waive }) if *waive == Waivers::default())
-        }
+        _ => false,
     })
 }
 

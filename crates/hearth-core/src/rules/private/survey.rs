@@ -13,7 +13,8 @@ pub struct Survey {
     pub(super) epoch: u32,
     pub(super) owner: Did,
     pub(super) roles: Vec<RoleSpec>,
-    pub(super) sealing: Sealing,
+    /// Whether the group has a seal or is due one, even if the operator has ended that.
+    pub(super) is_sealed: bool,
     pub(super) rooms: Vec<Room>,
     /// The owner, and then those who may have changed, or be new to a channel.
     pub(super) people: Vec<Person>,
@@ -28,15 +29,6 @@ pub(super) struct Room {
     /// Whether it is read-only, and its slow mode.
     pub(super) limits: (bool, u16),
     pub(super) is_closed: bool,
-}
-
-/// How far a group's seal has come.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sealing {
-    None,
-    /// New posts are taken and shown.
-    Ended,
-    Whole,
 }
 
 /// One person, as their group has them.
@@ -141,23 +133,14 @@ impl Survey {
             return Ok(None);
         };
         let roles = core.roles.iter().map(|it| it.spec.clone()).collect();
-        let mut sealing = match &core.seal {
-            None => Sealing::None,
-            Some(it) if it.ended.is_some() && it.missing.is_empty() && it.claimed.is_empty() => {
-                Sealing::Ended
-            }
-            Some(_) => Sealing::Whole,
-        };
-        let owner = core.owner;
-        if epoch > 1 && seal::lineage(ledger)?.is_due(epoch) {
-            sealing = Sealing::Whole;
-        }
+        let (owner, has_seal) = (core.owner, core.seal.is_some());
+        let is_sealed = has_seal || epoch > 1 && seal::lineage(ledger)?.is_due(epoch);
         Ok(person(ledger, owner)?.map(|owner| Self {
             host,
             epoch,
             owner: owner.did,
             roles,
-            sealing,
+            is_sealed,
             rooms,
             people: vec![owner],
         }))
