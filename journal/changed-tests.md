@@ -292,6 +292,13 @@ A reviewer who wrote none of them read these, and ran nothing.
 - The retry in `mirror.rs` is slightly looser: a relay that forwards the first call, and answers later ones itself, would pass.
 - `polls.rs` counts frames more strictly, but no longer requires that one poll is enough.
 
+## Four tests are strict again
+
+The checker's guarded copies, the test of pairs, `mirror.rs` and `polls.rs` [now catch what they would have missed](stricter-tests.md). No seed, limit or wait was changed.
+
+- `second-restore-keeps-group-private` replaces a story that could no longer set itself up. Its moderator is away for the change to private, and the operator ends the first seal. It also demands that the moderator's change is saved, and that a member reads the post, which the old one did not.
+- The stories' `cluster.py` now waits for every thread of a killed process.
+
 ## Texts behind a frozen server
 
 | Change | Looser? |
