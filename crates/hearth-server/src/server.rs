@@ -143,7 +143,7 @@ impl Running {
         )?;
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         let admin_listener = AdminListener::bind(config)?;
-        let send_threads = SendThreads::start(Priority::Answering)?;
+        let send_threads = SendThreads::start("send", Priority::Answering)?;
         let workers = Workers::new(send_threads.handle().clone(), Some(node.credit.clone()));
         listener.workers = Some(workers.clone());
         let turns = Turns::new(workers.clone());

@@ -14,7 +14,7 @@ use futures_util::{SinkExt, StreamExt};
 use hearth_core::limits::CLIENT_MESSAGE_BYTES;
 use hearth_core::wire::{Approach, Beat, ClientMessage, Problem, ProblemCode, ServerMessage};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, Id};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_websockets::{Error, Limits, Message, ServerBuilder, WebSocketStream};
@@ -70,8 +70,8 @@ struct Connection<S> {
     /// How many spells of [`SILENCE`] have begun since the client last sent anything.
     silences: u8,
     transfers: Transfers,
-    /// Whether it is on the threads that a part asked for. It moves only once.
-    is_placed: bool,
+    /// The threads that it is on.
+    threads: Id,
 }
 
 /// What a connection begins with.
@@ -104,7 +104,7 @@ pub(super) async fn serve<S>(
         unsent_pongs: 0,
         silences: 0,
         transfers: Transfers::default(),
-        is_placed: false,
+        threads: Handle::current().id(),
     };
     if let Some(place) = &connection.place {
         (connection.parts.iter_mut()).for_each(|part| part.charge_to(&place.account));
@@ -115,7 +115,8 @@ pub(super) async fn serve<S>(
         connection.queue(greeting(service, approach)).ok();
     }
     let Err(mut end) = connection.run().await;
-    if let End::Moves(threads) = end {
+    while let End::Moves(threads) = end {
+        connection.threads = threads.id();
         // The set ends the task if this one is dropped.
         let mut moved = JoinSet::new();
         moved.spawn_on(async { (connection.run().await, connection) }, &threads);
@@ -142,6 +143,9 @@ pub(super) fn greeting(service: &dyn Service, approach: Approach) -> Vec<u8> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     async fn run(&mut self) -> Result<std::convert::Infallible, End> {
+        if let Some(place) = &self.place {
+            poll_fn(|cx| Poll::Ready(place.meter.pass_to(cx.waker()))).await;
+        }
         let mut silence = pin!(sleep(SILENCE));
         loop {
             tokio::select! {
@@ -174,13 +178,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             return Poll::Ready(Err(End::Gone));
         }
         let more_to_read = self.read(cx)?;
-        if !self.is_placed
-            && let Some(threads) = self.parts.iter().find_map(|part| part.threads())
+        if let Some(threads) = self.parts.iter().find_map(|part| part.threads())
+            && threads.id() != self.threads
         {
-            self.is_placed = true;
-            if threads.id() != Handle::current().id() {
-                return Poll::Ready(Err(End::Moves(threads)));
-            }
+            return Poll::Ready(Err(End::Moves(threads.clone())));
         }
         let was_full = self.is_full();
         let mut more_to_write = true;

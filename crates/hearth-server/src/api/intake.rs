@@ -131,6 +131,11 @@ impl Meter {
         self.book(reading, waker);
     }
 
+    /// Another task reads the connection from now on, and is the one to wake if that is evicted.
+    pub(super) fn pass_to(&self, waker: &Waker) {
+        self.book(&mut self.reading.lock(), waker);
+    }
+
     /// A request has been answered.
     pub(super) fn clear(&self) {
         self.finish(usize::MAX, 0, Waker::noop());

@@ -91,8 +91,8 @@ pub trait Part: Send {
         false
     }
 
-    /// The threads that the connection should run on from now on, if not those that accepted it.
-    fn threads(&self) -> Option<Handle> {
+    /// The threads that the connection should run on from now on, if not those that it is on. The first part that names any decides.
+    fn threads(&self) -> Option<&Handle> {
         None
     }
 }

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use hearth_core::wire::{ProblemCode, ServerMessage};
+use futures_util::{SinkExt, StreamExt};
+use hearth_core::wire::{Beat, ProblemCode, ServerMessage};
 use hearth_core::{FORMAT_VERSION, PublicKey};
 use parking_lot::Mutex;
 use tokio::io::DuplexStream;
 use tokio::time::Instant;
-use tokio_websockets::{ClientBuilder, WebSocketStream};
+use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
 use super::*;
+use crate::feed::SendThreads;
+use crate::priority::Priority;
 
 #[derive(Clone, Default)]
 struct Puppet(Arc<Mutex<State>>);
@@ -205,4 +207,54 @@ async fn another_sites_page_may_call_and_is_told_how_to_show_a_pass() {
     }
     let refusal = xrpc::Failure(ProblemCode::AuthRequired.because("private")).into_response();
     assert_eq!(refusal.headers()["www-authenticate"], "Bearer");
+}
+
+/// It names the threads of each place in turn, as it is pinged, and says on which it was last asked.
+struct Mover {
+    places: Vec<Handle>,
+    pings: usize,
+    has_spoken: bool,
+}
+
+impl Part for Mover {
+    fn receive(&mut self, _: ClientMessage) -> Option<ClientMessage> {
+        (self.pings, self.has_spoken) = (self.pings + 1, false);
+        None
+    }
+
+    fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
+        match std::mem::replace(&mut self.has_spoken, true) {
+            true => Poll::Pending,
+            false => Poll::Ready(Handle::current().id().to_string().into_bytes().into()),
+        }
+    }
+
+    fn threads(&self) -> Option<&Handle> {
+        self.places.get(self.pings)
+    }
+}
+
+#[tokio::test]
+async fn a_connection_moves_as_often_as_a_part_asks() {
+    let other = SendThreads::start("other", Priority::Working).unwrap();
+    let (own, other) = (Handle::current(), other.handle().clone());
+    let places = vec![own.clone(), other.clone(), own, other];
+    let mover = Mover {
+        places: places.clone(),
+        pings: 0,
+        has_spoken: false,
+    };
+    let opening = connection::Opening {
+        parts: vec![Box::new(mover)],
+        ungreeted: None,
+    };
+    let (near, far) = tokio::io::duplex(1024);
+    let service = <[Puppet; 2]>::default();
+    tokio::spawn(async move { connection::serve(far, &service, None, opening).await });
+    let mut client = ClientBuilder::new().take_over(near);
+    for place in places {
+        assert_eq!(next(&mut client).await, place.id().to_string().as_bytes());
+        let ping = ClientMessage::Ping(Beat { token: 0 }).encode();
+        client.send(Message::binary(ping)).await.unwrap();
+    }
 }

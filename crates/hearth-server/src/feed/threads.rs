@@ -15,9 +15,9 @@ use crate::priority::Priority;
 pub(crate) struct SendThreads(Option<Runtime>);
 
 impl SendThreads {
-    pub(crate) fn start(priority: Priority) -> io::Result<Self> {
+    pub(crate) fn start(name: &str, priority: Priority) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
-            .thread_name("send")
+            .thread_name(name)
             .on_thread_start(move || priority.take())
             .enable_all()
             .build()?;
