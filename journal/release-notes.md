@@ -39,7 +39,7 @@ It now has a few lines for each release, and [the manual](../docs/upgrading.md) 
 - A feed that has fallen behind on long posts catches up, where it used to read each text up to sixty times.
 - Stopped shards no longer block other groups' revisions, and a full disk keeps no retracted text.
 - When a zone is lost during a storm, clients leave its servers within about a second, where some took half a minute. An emptied node asks for its texts in a ninth of the bytes.
-- A relay that is short of cores passes on live edits before its other clients' work.
+- A relay that is short of cores passes on live edits before its other clients' work. A relay that has fallen behind a full node catches up ahead of that node's other reads.
 - On a host that is late, a crowded group's backlog is no longer left for last.
 - After a restore, the web app tells a private group's members to sign in again, or that the group is sealed. It used to say that they were banned.
 - A private channel stays sealed after a plain `unseal`. It used to open to someone whose ban or loss of the role the host had lost.

@@ -17,4 +17,4 @@
 ## The second run at full size
 
 With those fixes (`4d840d05`) and the same seed, the slowest live edit took 32 s, from 82, and the storm drained in 91 s, from 114. Every edit got its verdict. **But 19 retractions were still not hidden within 30 s, and the slowest took 40.**
-This was another machine, whose host stole 25 to 37% from the nodes until second 48, and the load tool lagged throughout. We did not trace what is left.
+This was another machine, whose host stole 25 to 37% from the nodes until second 48, and the load tool lagged throughout. We later found that [live edits waited in the relays](live-edits-wait-in-a-relays-line.md), and that [relays caught up too slowly](relay-behind-never-catches-up.md).

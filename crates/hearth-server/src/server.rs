@@ -121,6 +121,7 @@ struct Running {
     dialer: Dialer,
     _threads: Threads,
     _send_threads: SendThreads,
+    _feed_threads: SendThreads,
     runtime: Runtime,
 }
 
@@ -159,12 +160,17 @@ impl Running {
         crate::ops::recovery::sparing::serve(&node, bodies.clone());
         let backup_lag = crate::ops::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
+        // Every retraction passes through a feed and a relay's link, which must not stand in line with a storm of clients.
+        let feed_threads = SendThreads::start("feeds", Priority::Working)?;
+        let among_feeds = feed_threads.handle().enter();
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer.clone(), turns);
         let reads = Reads::new(
             Passes::of_node(&node),
             Source::Node(replicas),
             send_threads.handle().clone(),
+            runtime.handle().clone(),
         );
+        drop(among_feeds);
         let feeds = Feeds::start(Cores::Shared)?;
         reads.epoch().follow(&node);
         let admission = Admission::new(&node, bodies.clone(), feeds.clone(), reads.clone(), config);
@@ -224,6 +230,7 @@ impl Running {
             dialer,
             _threads: threads,
             _send_threads: send_threads,
+            _feed_threads: feed_threads,
             runtime,
         })
     }

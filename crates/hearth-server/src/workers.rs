@@ -27,7 +27,7 @@ use crate::credit::Credit;
 pub(crate) enum Class {
     /// A check of a reader's access, or the opening of a feed downstream.
     Check,
-    /// A read for a feed, or for the body cache.
+    /// A read for a feed, here or on a server that is behind, or for the body cache.
     Feed,
     /// A call of a relay or of another node.
     Server,

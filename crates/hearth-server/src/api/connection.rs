@@ -144,7 +144,8 @@ pub(super) fn greeting(service: &dyn Service, approach: Approach) -> Vec<u8> {
 impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
     async fn run(&mut self) -> Result<std::convert::Infallible, End> {
         if let Some(place) = &self.place {
-            poll_fn(|cx| Poll::Ready(place.meter.pass_to(cx.waker()))).await;
+            let waker = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
+            place.meter.pass_to(&waker);
         }
         let mut silence = pin!(sleep(SILENCE));
         loop {

@@ -9,12 +9,11 @@ use hearth_core::wire::{Beat, ProblemCode, ServerMessage};
 use hearth_core::{FORMAT_VERSION, PublicKey};
 use parking_lot::Mutex;
 use tokio::io::DuplexStream;
+use tokio::runtime::Builder;
 use tokio::time::Instant;
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
 use super::*;
-use crate::feed::SendThreads;
-use crate::priority::Priority;
 
 #[derive(Clone, Default)]
 struct Puppet(Arc<Mutex<State>>);
@@ -236,8 +235,12 @@ impl Part for Mover {
 
 #[tokio::test]
 async fn a_connection_moves_as_often_as_a_part_asks() {
-    let other = SendThreads::start("other", Priority::Working).unwrap();
-    let (own, other) = (Handle::current(), other.handle().clone());
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(1)
+        .enable_all()
+        .build()
+        .unwrap();
+    let (own, other) = (Handle::current(), runtime.handle().clone());
     let places = vec![own.clone(), other.clone(), own, other];
     let mover = Mover {
         places: places.clone(),
@@ -257,4 +260,5 @@ async fn a_connection_moves_as_often_as_a_part_asks() {
         let ping = ClientMessage::Ping(Beat { token: 0 }).encode();
         client.send(Message::binary(ping)).await.unwrap();
     }
+    runtime.shutdown_background();
 }

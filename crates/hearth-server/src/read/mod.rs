@@ -46,6 +46,8 @@ pub(crate) struct Reads {
     /// Where feeds are filled, and relays are served.
     pub(crate) runtime: Handle,
     pub(crate) send_threads: Handle,
+    /// Where most clients' connections run.
+    pub(crate) clients_threads: Handle,
 }
 
 impl Reads {
@@ -54,21 +56,19 @@ impl Reads {
     }
 
     /// It must be called inside the runtime that is to serve.
-    pub(crate) fn new(passes: Passes, source: Source, send_threads: Handle) -> Arc<Self> {
+    pub(crate) fn new(
+        passes: Passes,
+        source: Source,
+        send_threads: Handle,
+        clients_threads: Handle,
+    ) -> Arc<Self> {
         Arc::new(Self {
             passes,
             source,
             runtime: Handle::current(),
             send_threads,
+            clients_threads,
         })
-    }
-
-    /// Where most clients' connections run.
-    pub(crate) fn clients_threads(&self) -> &Handle {
-        match self.source.is_relay() {
-            true => &self.send_threads,
-            false => &self.runtime,
-        }
     }
 
     /// The serial of the signing key that a greeting would name.
