@@ -406,7 +406,7 @@ class Story:
         overdue, lengths = ending.waited_s > PROMPT_S, await self._lengths()
         for home in homes:
             ending.outboxes[home.name] = await home.outbox()
-        if lengths != await self._lengths():
+        if lengths != await self._lengths() or await self._give_phrases(ending):
             return False
         facts = Facts(self.record)
         if any(check_outboxes(facts)):
@@ -441,6 +441,8 @@ class Story:
         for home, (old, phrase) in list(self._phrases.items()):
             views = ending.views.get(home.name, {})
             asking = [it for it in views if "group confirm" in str(views[it].get("error"))]
+            held = (it for it in ending.outboxes.get(home.name, []) if it.reason == "unvouched")
+            asking += [self.record.edits[it.edit].group for it in held]
             if asking and (old.revoked or not old.online):
                 log.info("%s is given the phrase", home.name)
                 del self._phrases[home]
