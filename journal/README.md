@@ -209,4 +209,5 @@ Each page records one decision: the problem, the options with their numbers, and
 - [performance-before-0.2.0](performance-before-0.2.0.md): Figures from between 0.1.0 and 0.2.0
 - [past-runs](past-runs.md): Timings of earlier commits
 - [overload-runs](overload-runs.md): Every run of the overloads after the last fixes
+- [release-0.3.0](release-0.3.0.md): Checking old data, the package and `cargo install` before 0.3.0
 - [release-notes](release-notes.md): The long notes of three releases
