@@ -32,6 +32,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::compare::has_root;
 pub(crate) use self::doubts::Doubts;
 use crate::api::{Outgoing, Part};
+use crate::node::orders::Halts;
 use crate::node::{Node, Request};
 use crate::workers::{Class, Workers};
 
@@ -58,13 +59,13 @@ impl Request for HasReached {
 }
 
 /// From a node that has no current replica of the group, with whether a write waits for the reply. That says
-/// whether the proof was judged.
+/// whether the proof was judged, and brings any halt, of which the asker's own catalog may hear only later.
 #[derive(Serialize, Deserialize)]
 struct Judge(Seen, bool);
 
 impl Request for Judge {
     const NAME: &str = "judge what was seen";
-    type Reply = bool;
+    type Reply = (bool, Option<Halts>);
 }
 
 struct Proof {
@@ -133,10 +134,11 @@ impl Lookout {
         node.peers().on_request(move |_, Judge(seen, is_awaited)| {
             let this = this.clone();
             async move {
-                match Proof::open(seen) {
+                let is_judged = match Proof::open(seen) {
                     Some(proof) => this.judge(&proof, false, is_awaited).await.is_some(),
                     None => true,
-                }
+                };
+                (is_judged, Halts::of(&this.node.catalog()))
             }
         });
         lookout
@@ -202,8 +204,10 @@ impl Lookout {
             let leader = self.other_judge(shard).filter(|_| may_pass_on);
             if leader.is_some() || !node.route(shard).answers {
                 let question = Judge(proof.seen.clone(), is_awaited);
-                let judged = node.peers().ask(leader?, &question).await;
-                return judged.ok()?.then_some(());
+                let (is_judged, halts) = node.peers().ask(leader?, &question).await.ok()?;
+                // Before the doubt ends, or the writes that wait for it would pass.
+                halts.inspect(|it| node.orders.take_halts(it));
+                return is_judged.then_some(());
             }
             let _turn = match is_awaited {
                 true => None,

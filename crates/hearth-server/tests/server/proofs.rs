@@ -6,7 +6,9 @@ use hearth_core::wire::{ClientMessage, Outcome};
 use hearth_core::{
     Attestation, Attested, Checkpoint, EditId, FORMAT_VERSION, FrameHeader, Seq, Signed, Verdict,
 };
+use hearth_server::ops::cluster::Layout;
 
+use crate::lines::Lines;
 use crate::loss::{assert_refused, back_up, header_after, key_with_serial, restore, until_halted};
 use crate::reader::{Reader, after, connect};
 use crate::support::{Cluster, Group, Member, eventually};
@@ -163,6 +165,45 @@ async fn a_backlog_cannot_pass_the_proof_that_went_before_it_on_any_node() {
         assert!(outcomes.iter().all(|it| matches!(it, Outcome::Retry(_))));
         until_halted(&cluster, node, &[group]).await;
     }
+}
+
+#[tokio::test]
+async fn nor_on_a_node_that_has_no_replica_and_whose_catalog_is_behind() {
+    let layout = |it: &mut Layout| (it.replicas, it.shards) = (3, 4);
+    let (mut lines, owner) = (Lines::start(5, layout).await, Member::new());
+    let groups = lines.found(&owner).await;
+    back_up(&mut lines.cluster);
+    let mut proofs = Vec::new();
+    for &group in &groups {
+        let [proof, ..] = post_with_proofs(&lines.cluster, &owner, group).await;
+        proofs.push(proof);
+    }
+    restore(&mut lines.cluster).await;
+    let cluster = &lines.cluster;
+    // A group that the catalog's leader does not lead, and a third node that does not hold it.
+    let (steward, node, place) = eventually("the leads are apart", async || {
+        let status = cluster.admin(1, "/status").await;
+        let steward = status["shards"].as_array()?.last()?["leader"].as_u64()?;
+        for (place, group) in groups.iter().enumerate() {
+            let found = lines.place(1, group.id).await;
+            let holders = found["replicas"].as_array()?;
+            let node = (1..=5).find(|it| *it != steward && !holders.contains(&(*it).into()))?;
+            if found["leader"].as_u64()? != steward {
+                return Some((steward as usize, node as usize, place));
+            }
+        }
+        None
+    })
+    .await;
+    let (group, mut writer) = (groups[place], cluster.connect(node).await);
+    lines.cut(steward, node);
+    writer.send(ClientMessage::Seen(proofs.remove(place))).await;
+    let outcomes = writer.submit(&owner.posts(group, 3)).await;
+    let is_put_off = |it: &Outcome| matches!(it, Outcome::Retry(_));
+    assert!(outcomes.iter().all(is_put_off), "{outcomes:?}");
+    // The lead may have moved to the node that is cut off.
+    lines.mend();
+    until_halted(cluster, node, &[group]).await;
 }
 
 #[tokio::test]
