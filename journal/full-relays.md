@@ -40,11 +40,34 @@ A relay now measures how long a new task waits on its connections' threads, 20 t
 | Erasures of over 30 s at views that were not set aside | 1,872 | 27 |
 
 Of those 27, the ones that we looked at took 30 to 35 s, or were acknowledged in the run's last seconds. The tool kept its own servers waiting for up to 24 s in that run.
+The changes were not run apart. Only the unit tests say what the one to dials gains by itself, and the sharing of old frames' messages has not been measured.
+
+One more run of that code had cores to itself, and two relays in place of three. They were full from the storm's start.
+
+| | |
+|---|---|
+| Edits with no verdict; views that did not settle | 0; 0 |
+| Erasures of over 30 s at views that were not set aside; at those that were | 0; 5,988, of up to 41 s |
+| The slowest retraction hidden from a reader, s | 3.9 |
+| Dials beside slow ones; for silence; knocks | 6,961; 12,668; 84,923 |
+| Walkers' writes a second, before the storm; in its worst ten seconds | 34,000 to 53,000; 8,000 |
+| A live edit of the hot group saved, typical; at p99, s | 1.9; 18.7 |
+| A returning server's first views, typical; slowest, s | 26; 50 |
+| The storm drained, s | 64 |
+
+That run came before live writers had threads of their own on a relay.
+
+## What is left
+
+- **Knocks.** A client that waits knocks about every 2.5 s, and accepting those took some 7% of a full relay's time. Rarer knocks would delay leaving a lost zone by as much, so we left them.
+- **The profile is flat.** Sends are about a fifth of a full relay's time on one machine, packing frames 7%, and taking in frames 17%. No other part of Hearth's own has over 4%.
+- **Greetings, polls and first views share one queue,** so all wait for seconds together.
 
 ## The views that did not settle
 
 The tool takes each group's head when the last verdict comes, or at its deadline, and gives views until that same deadline. So if one edit lacks a verdict, views get no time at all.
 An idle server polls every 6 to 7.5 s, and in all four runs the large groups were still taking backlog in the last seconds. Nearly every server that follows one was therefore behind. The fourth run lacked only 96 verdicts, but saved 5,000 edits a second until five seconds before its end.
+Our own runs agree. The two that did not drain left 15,253 and 13,922 views unsettled. The one that drained 21 s before its deadline left none, on relays that had been as full.
 
 ## Wrong guesses
 
