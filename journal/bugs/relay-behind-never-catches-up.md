@@ -11,3 +11,23 @@
 - **Fix.** Such a read counts as a feed's, and needs no credit. Its work is bounded by what the relays lack, and by three threads.
   A node's feeds and its relays' links also have threads of their own now. They used to stand in line with the node's own clients, and in `one-core-day` a storm of those stopped the frames for up to 25 s.
 - **Test.** `a_relay_that_is_behind_waits_for_no_credit`.
+
+## Measured
+
+Each is one run of all of `overload/lost-zones`, with seed 82. The second has these fixes and [the one for relays' writers](live-edits-wait-in-a-relays-line.md), which were not run apart.
+They are no fair pair. The first had 32 cores, of which its host stole up to 37%, and left the load tool 14. The second had 24, with builds at a low priority beside it, and left the tool seven.
+
+| | `4d840d05` | With the fixes |
+|---|---|---|
+| Readers who saw a retraction over 30 s late | 19 | None |
+| The hot group's retractions hidden: median, p99, slowest | 3.4, 37, 40 s | 0, 3.5, 10.7 s |
+| Its verdicts: median, p99, slowest | 0.85, 12.2, 32 s | 0.16, 3.8, 25 s |
+| Other groups' verdicts: median, p99, slowest | 0.19, 5.3, 30 s | 0.18, 5.4, 35 s |
+| The storm's drain, of 120 s allowed | 91 s | 121 s |
+| The hot group's erasures on unwatched servers: median, slowest | 18, 62 s | 50 s, and 28% never ended |
+| Views that had not settled at the end | None | 41,445 |
+
+In the second run, the hot group's feed at a relay was never found over 1.3 s behind, in samples a second apart. Every edit got its verdict.
+
+**The last three rows are worse, and we have not shown why.** The tool's cores were full from second 26, and it puts off servers that have no live edit. Their polls fell to a quarter while the relays still had idle time, so we believe that the tool is the cause.
+But both fixes take time from backlog and from unwatched servers. On one starved relay, the fix for writers left the slowest erasure and the drain as they were. A run with enough cores for the tool would settle it.
