@@ -32,6 +32,10 @@ One run changed its way every two seconds, so that all four ways met the same ma
 The group used about 40% of its pace without the window, and 82 to 91% with it. The pace itself follows the readers, whose lateness here was mostly the machine's, so that column is noisy.
 That run's delays say nothing of what live edits pay. Two small mends came after it: the charge, and that a full window of its own lets the window grow.
 
+A second such run, with seed 903 and those mends, had cores to spare and a disk that others had filled: a node synced its texts about once a second, and live edits waited 1.1 to 1.4 s on the nodes at the median, in all four ways.
+The pace stayed at 3,500, and the hot group passed 1,135 and 1,367 edits a second without its window, and 2,891 and 3,140 with it. The last of these also had twice the shard's room, which still held it for 20% of the time, so we left that alone.
+**Part of that gain was a bug.** A gate takes no more runs while a window of edits waits for the texts of revisions, and the lagging pile passed that bound too. It now keeps to it. Neither run drained in its time, and neither was repeated with that mend.
+
 | Left on paper | Why |
 |---|---|
 | Letting a pace save up more | Readers would get the backlog in larger lumps, and live edits stand behind those. |

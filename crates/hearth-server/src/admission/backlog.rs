@@ -130,7 +130,7 @@ impl<'a> BacklogGate<'a> {
         let lagging = self.piles.lagging();
         self.gate.forwarder.set_apart(lagging);
         let has_work = self.has_work();
-        if !has_work && lagging.is_none() {
+        if !has_work && (lagging.is_none() || self.gate.waits_for_texts()) {
             return Vec::new();
         }
         let Admission { node, pacer, .. } = &**self.gate.admission;
