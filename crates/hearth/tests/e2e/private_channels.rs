@@ -307,11 +307,12 @@ fn a_moderator_outside_it_is_told_that_they_cannot_hide_a_post_there() {
 
     for is_offline in [false, true] {
         if is_offline {
+            moderator.texts(group);
             assert_eq!(
                 moderator.ok(&["hide", open, "--group", group])["status"],
                 "saved"
             );
-            dev.kill("node-1");
+            dev.go_offline("home-b");
         }
         let refusal = moderator.fails(&["hide", post, "--group", group]);
         assert!(
