@@ -319,4 +319,6 @@ It is now [an edit that only shuts](bugs/lost-conflict-leaves-group-public.md), 
 | `forms.test.js`, going public | The audit log has two lines for a change to private with a new name, where it had one. |
 | The outside checker's `trusting` | Only a member's first join spares their devices from vouching, as [the rule](vouching.md#writing) now says. That is stricter about readers. |
 | `disasters::outnumber_the_seal` | It makes five edits where it made four, since an owner's root key now vouches in a public group too. That entry made the new log as long as the lost one, in a test that needs it shorter. |
+| `pairs` | After a restore, a member gives their phrase to `group confirm` when a pending edit asks for it. Seed 1 had failed with a post that waited for that. No limit or seed has changed. |
+| `differential::command` | It leaves the new four bytes out of a command under earlier rules, as those releases did. |
 | The outside checker's `aftermath` | A member gave their phrase when a read asked for it, if no server with their root key was left. They now also give it when a pending edit asks. Seeds 1 and 4 had failed, each with a post that waited for that phrase. No limit has changed. |

@@ -42,12 +42,13 @@ fn histories(rules: u16) -> impl Iterator<Item = (String, Vec<Step>)> {
     })
 }
 
-/// One command of some steps, on the last one's terms. Commands have had one layout since version 3.
+/// One command of some steps, on the last one's terms. Versions 3 to 6 have one layout, with no `whole_since`.
 fn command(steps: &[Step]) -> Bytes {
     let (rules, epoch, now_ms) = steps.last().unwrap().1;
     let runs = steps.iter().map(|it| &it.0[..]);
     let command = Command::encode_in((epoch, 1), now_ms, u16::MAX, true, runs);
-    Bytes::from([&rules.to_le_bytes(), &command[2..]].concat())
+    let terms = &command[2..if rules < 7 { 25 } else { 29 }];
+    Bytes::from([&rules.to_le_bytes(), terms, &command[29..]].concat())
 }
 
 impl Node {

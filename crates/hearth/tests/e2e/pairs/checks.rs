@@ -44,6 +44,12 @@ impl Story {
                 _ => {}
             }
             let outbox = || device.cli.run(&["outbox"]).out;
+            // The member does as a waiting edit says, and gives their phrase to each device.
+            if self.is_restored && outbox().contains("(unvouched)") {
+                for it in self.members[member].devices.iter().chain([device]) {
+                    it.cli.run(&["group", "confirm", &self.groups[0]]);
+                }
+            }
             assert!(began.elapsed() < PATIENCE, "{ran:?}\n{}", outbox());
         }
     }
