@@ -42,6 +42,20 @@ The pace stayed at 3,500, and the hot group passed 1,135 and 1,367 edits a secon
 | No window for any paced group | One reader of one channel makes a group paced, so on the whole network most large groups are. |
 | Letting the pile draw on the account of retractions | It would take their credit in the storm's first seconds, and credit held it for only 11% of the time. |
 
+## By itself, at full size
+
+These are three runs each of `worst-day`, made alternately on a quiet machine with the seeds 784021 to 784023. The later commit has only this change, before its last mend.
+
+| | `05348bcc` | `4be0dc75` |
+|---|---|---|
+| Time that the machine's host stole, s | 166, 35, 1 | 6, 3, 1 |
+| The storm drained, s | 96, 93, 77 | 91, 82, 71 |
+| Hot group visible in the storm, ms at p99 | 227, 186, 212 | 179, 180, 191 |
+| Saved in the storm | 105, 119, 96 | 109, 110, 119 |
+| Checks met, of 16 | 10, 11, 12 | 11, 11, 12 |
+
+Each pair drained 5 to 11 s sooner. But the ranges overlap, and the older commit lost more to steal in two pairs, so the gain is likely and not shown.
+
 ## Wrong guesses
 
 - We expected the order in which a returning server sends its groups' runs to matter. It did not: from the storm's fifth second on, the nodes held over 9,000 of the hot group's edits, by the means of five seconds.

@@ -26,3 +26,18 @@ This is `765d79fa` with that fix, on ten cores.
 | Workload | Seed | Result | Drained, s | Slowest erasure, s | Also on those cores |
 |---|---|---|---|---|---|
 | `storm-never-ends` | 70101 | Passed | 79.4 | 20.6 | CI and a build |
+
+## At `05348bcc`, on a quiet machine
+
+These are single runs of a release build, with all 32 cores.
+
+| Workload | Seed | Stolen, s | Checks met | Drained, s | Slowest hiding, s | Edits without a verdict |
+|---|---|---|---|---|---|---|
+| `half-on-two-cores` | 784001 | 1 | 12 of 18 | 54 | 0.13 | 0 |
+| `half-on-two-cores` | 784005 | 0 | 13 of 18 | 52 | 0.09 | 0 |
+| `storm-never-ends` | 784002 | 1 | 5 of 5 | 45 | 0.45 | 0 |
+| `squeeze` | 784003 | 137 | 7 of 8 | 75 | 15 | 0 |
+| `lost-machines` | 784004 | 631 | 7 of 7 | | 1.8 | 0 |
+| `one-core-day` | 784006 | 2,599 | **2 of 15** | **Never** | **212** | **1,723,042** |
+
+`one-core-day` collapsed, and 331 retractions were hidden late. Its nodes lost at most 7% to the machine's host, so the rest of that steal fell on the relays and the load tool.

@@ -167,3 +167,8 @@ It suggests that fewer hand-offs between threads would gain more on these machin
 
 - We expected that removing most of the audience reports, proofs and log reads would free the nodes. Those calls fell, and a node's client threads still took 0.8 of a core.
 - We expected larger nodes to help every figure. The queue moved to the relays, and the slowest live edits took over twenty times as long. That run also had slower processors, and was the first with a live window that can grow.
+
+## The question for 0.3.0
+
+Since those four runs, feeds and relays' links have threads of their own, clients dial less beside a slow relay, and the hot group's backlog has its own window. Each was tried only on one machine, which holds half of the network.
+**With those, and the host that the workload allows, does every edit get its verdict, and is every retraction hidden and erased within 30 s?** The manual also needs the released code's figures. It takes the same 24 machines, once.
