@@ -322,3 +322,6 @@ It is now [an edit that only shuts](bugs/lost-conflict-leaves-group-public.md), 
 | `pairs` | After a restore, a member gives their phrase to `group confirm` when a pending edit asks for it. Seed 1 had failed with a post that waited for that. No limit or seed has changed. |
 | `differential::command` | It leaves the new four bytes out of a command under earlier rules, as those releases did. |
 | The outside checker's `aftermath` | A member gave their phrase when a read asked for it, if no server with their root key was left. They now also give it when a pending edit asks. Seeds 1 and 4 had failed, each with a post that waited for that phrase. No limit has changed. |
+
+A reviewer who wrote none of these read them, and ran none. They are as strict as before, and the checker is stricter. But the eight that abandon the edit that shuts no longer take the path that `group set --public false` does.
+None of the three in `stranded` now shows what that edit does after a restore.

@@ -72,4 +72,7 @@ And these are costs of the rule:
 | A browser-only member must type their phrase again. The page that signs in by phrase signs the same word. | Nothing, since no browser keeps the root key. |
 | A server that reaches the host only through peers waits too. | Peers would have to carry a `vouch` from a device that they must tell nothing else, the epoch excepted. |
 
-No other model has reviewed these arguments yet.
+A model that wrote none of this tried to refute these arguments, by reading. It found no way for a held device to read or grant anything, and two weak points:
+
+- **The two pasts are alike only if nobody who is back saw the revocation.** In a public group the other members' servers did see its entry, but such a group lists no closings, so they cannot prove it. A rule that let them would stop the phone's public posts and its bans, and silence no honest device. So that case is not built, and is not impossible.
+- **The fourth promise does not cover revoking.** The better reason for that row is that the edit may be the honest member's revocation of a thief.
