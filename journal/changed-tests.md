@@ -298,6 +298,8 @@ The checker's guarded copies, the test of pairs, `mirror.rs` and `polls.rs` [now
 
 - `second-restore-keeps-group-private` replaces a story that could no longer set itself up. Its moderator is away for the change to private, and the operator ends the first seal. It also demands that the moderator's change is saved, and that a member reads the post, which the old one did not.
 - The stories' `cluster.py` now waits for every thread of a killed process.
+- The restored seed 1 of the pairs then met [the new rule for writers](vouching.md#writing): a recovered device's post waited for its member's phrase. A device is now given that once, if an edit asks for it and its member has no server with the root key.
+- The like change to `aftermath`, by another author, was read and is as strict. It keeps both of those conditions.
 
 ## Texts behind a frozen server
 
@@ -323,5 +325,6 @@ It is now [an edit that only shuts](bugs/lost-conflict-leaves-group-public.md), 
 | `differential::command` | It leaves the new four bytes out of a command under earlier rules, as those releases did. |
 | The outside checker's `aftermath` | A member gave their phrase when a read asked for it, if no server with their root key was left. They now also give it when a pending edit asks. Seeds 1 and 4 had failed, each with a post that waited for that phrase. No limit has changed. |
 
-A reviewer who wrote none of these read them, and ran none. They are as strict as before, and the checker is stricter. But the eight that abandon the edit that shuts no longer take the path that `group set --public false` does.
+A reviewer who wrote none of these read all but `differential::command`. The change to `pairs` would have hidden a root key that never vouches, and was [narrowed](#four-tests-are-strict-again). The rest are as strict as before, and `trusting` is stricter.
+But the eight that abandon the edit that shuts no longer take the path that `group set --public false` does.
 None of the three in `stranded` now shows what that edit does after a restore.

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use super::{Device, HOUSE, MODERATOR, Post, Power, Story};
 use crate::attachments::save;
-use crate::harness::{NODES, PATIENCE, REJECTED, eventually};
+use crate::harness::{Fields, NODES, PATIENCE, REJECTED, eventually};
 
 impl Post {
     fn is_live(&self) -> bool {
@@ -40,17 +40,35 @@ impl Story {
                 0 => return self.check_flushed(member, device),
                 REJECTED => {}
                 // A seal may wait for anyone's lost leaving.
-                _ if self.is_restored => self.start_all(),
+                _ if self.is_restored => {
+                    self.start_all();
+                    for it in self.members[member].devices.clone().iter().chain([device]) {
+                        self.give_phrase_if_asked(member, it);
+                    }
+                }
                 _ => {}
             }
             let outbox = || device.cli.run(&["outbox"]).out;
-            // The member does as a waiting edit says, and gives their phrase to each device.
-            if self.is_restored && outbox().contains("(unvouched)") {
-                for it in self.members[member].devices.iter().chain([device]) {
-                    it.cli.run(&["group", "confirm", &self.groups[0]]);
-                }
-            }
             assert!(began.elapsed() < PATIENCE, "{ran:?}\n{}", outbox());
+        }
+    }
+
+    /// Does as a device says, once, but only if its member has left the house, which has the root key to vouch for it.
+    fn give_phrase_if_asked(&mut self, member: usize, device: &Device) {
+        let has_root_key = (self.members[member].devices.iter()).any(|it| it.server == HOUSE);
+        if has_root_key || self.confirmed.contains(&device.server) {
+            return;
+        }
+        let outbox = device.cli.ok(&["outbox"]);
+        let mut edits = outbox["edits"].as_array().unwrap().iter();
+        let Some(asking) = edits.find(|it| it["why"] == "unvouched") else {
+            return;
+        };
+        let args = ["group", "confirm", &asking.text("group")];
+        let ran = device.cli.run(&args);
+        (self.diary).push(format!("{} is given the phrase: {ran:?}", device.server));
+        if ran.code != 1 {
+            self.confirmed.push(device.server.clone());
         }
     }
 

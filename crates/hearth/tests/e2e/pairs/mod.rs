@@ -93,6 +93,8 @@ struct Story {
     /// Makes names and texts differ.
     serial: usize,
     is_restored: bool,
+    /// The servers that have been given a phrase since then.
+    confirmed: Vec<String>,
     /// What has happened, for a failure's message.
     diary: Vec<String>,
 }
@@ -139,6 +141,7 @@ impl Story {
             reports: Vec::new(),
             serial: 0,
             is_restored: false,
+            confirmed: Vec::new(),
             diary: vec![format!("The story of seed {seed}, {features:?}:")],
         }
     }
