@@ -42,20 +42,22 @@ A relay now measures how long a new task waits on its connections' threads, 20 t
 Of those 27, the ones that we looked at took 30 to 35 s, or were acknowledged in the run's last seconds. The tool kept its own servers waiting for up to 24 s in that run.
 The changes were not run apart. Only the unit tests say what the one to dials gains by itself, and the sharing of old frames' messages has not been measured.
 
-One more run of that code had cores to itself, and two relays in place of three. They were full from the storm's start.
+One more run of each had cores ahead of the compilers, and two relays in place of three. The tool's own servers waited up to 0.04 s for a turn in the first, and 4.3 s in the second.
 
-| | |
-|---|---|
-| Edits with no verdict; views that did not settle | 0; 0 |
-| Erasures of over 30 s at views that were not set aside; at those that were | 0; 5,988, of up to 41 s |
-| The slowest retraction hidden from a reader, s | 3.9 |
-| Dials beside slow ones; for silence; knocks | 6,961; 12,668; 84,923 |
-| Walkers' writes a second, before the storm; in its worst ten seconds | 34,000 to 53,000; 8,000 |
-| A live edit of the hot group saved, typical; at p99, s | 1.9; 18.7 |
-| A returning server's first views, typical; slowest, s | 26; 50 |
-| The storm drained, s | 64 |
+| | Before | With the first three changes |
+|---|---|---|
+| Edits with no verdict; views that did not settle | 25,513; 14,285 | 0; 0 |
+| Erasures of over 30 s at views that were not set aside | 630 | 0 |
+| The same at those that were, which hold no text | 100,512 | 5,988, of up to 41 s |
+| The slowest retraction hidden from a reader, s | 6.0 | 3.9 |
+| Dials beside slow ones; for silence; knocks | 26,907; 35,238; 91,143 | 6,961; 12,668; 84,923 |
+| Walkers' writes, millions; their processor time, s | 6.1; 80 | 2.7; 46 |
+| Bodies asked for | 1,141,000 | 250,000 |
+| A live edit of the hot group saved, typical; at p99, s | 5.1; 65 | 1.9; 19 |
+| A returning server's first views, typical; slowest, s | 68; never | 26; 50 |
+| The storm drained, s | Not in 85 | 64 |
 
-That run came before live writers had threads of their own on a relay.
+Both runs came before live writers had threads of their own on a relay. Each met few of its 18 limits.
 
 ## What is left
 
@@ -67,7 +69,7 @@ That run came before live writers had threads of their own on a relay.
 
 The tool takes each group's head when the last verdict comes, or at its deadline, and gives views until that same deadline. So if one edit lacks a verdict, views get no time at all.
 An idle server polls every 6 to 7.5 s, and in all four runs the large groups were still taking backlog in the last seconds. Nearly every server that follows one was therefore behind. The fourth run lacked only 96 verdicts, but saved 5,000 edits a second until five seconds before its end.
-Our own runs agree. The two that did not drain left 15,253 and 13,922 views unsettled. The one that drained 21 s before its deadline left none, on relays that had been as full.
+Our own runs agree. The three that did not drain left 14,000 to 15,000 views unsettled. The one that drained 21 s before its deadline left none.
 
 ## Wrong guesses
 
