@@ -9,7 +9,7 @@
 
   The line's own comment said that it gave way to nothing. It had its own threads, but shared their account.
 - **Fix.** Such a read counts as a feed's, and needs no credit. Its work is bounded by what the relays lack, and by three threads.
-  A node's feeds and its relays' links also have threads of their own now. They used to stand in line with the node's own clients, and in `one-core-day` a storm of those stopped the frames for up to 25 s.
+  A node's feeds and its relays' links also have threads of their own now. They used to stand in line with the node's own clients, and in `one-core-day` [a storm of those stopped the frames](retractions-stand-in-line-with-a-storm.md) for up to 25 s.
 - **Test.** `a_relay_that_is_behind_waits_for_no_credit`.
 
 ## Measured

@@ -1,14 +1,18 @@
 //! A whole group server: the node, admission and the listeners, joined.
+//!
+//! Tasks run in turn, and on a node that is short of cores one round of a storm's clients takes seconds. So clients have
+//! threads of their own, and nothing else stands in their line: no feed, no relay, no lease and no new caller.
 
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use axum::Router;
 use hearth_core::wire::{Approach, Hello};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{oneshot, watch};
+use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
@@ -48,6 +52,7 @@ pub struct Server {
     serving: watch::Receiver<()>,
     /// Brings how the start went, and then how serving ended. It closes once the threads have ended.
     reports: mpsc::Receiver<Result<()>>,
+    clients_threads: Arc<OnceLock<Handle>>,
 }
 
 /// What clients are served by.
@@ -113,16 +118,24 @@ impl Service for Host {
         let reads = xrpc::routes(self.reads.clone());
         self.admission.routes().merge(reads)
     }
+
+    fn threads(&self) -> Option<&Handle> {
+        Some(&self.reads.clients_threads)
+    }
 }
 
 /// The parts of a running server. The fields are dropped in this order.
 struct Running {
     host: Arc<Host>,
     dialer: Dialer,
+    accepting: AbortHandle,
     _threads: Threads,
     _send_threads: SendThreads,
-    _feed_threads: SendThreads,
+    /// A connection that has joined a crowd may keep timers here, which must not end before it does.
+    _clients_threads: SendThreads,
     runtime: Runtime,
+    /// Connections on all the others keep timers here.
+    _listening_threads: SendThreads,
 }
 
 impl Running {
@@ -130,18 +143,21 @@ impl Running {
         config.check()?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.on_thread_start(|| Priority::Working.take());
-        let runtime = runtime.thread_name("clients").enable_all().build()?;
+        let runtime = runtime.thread_name("node").enable_all().build()?;
         let entered = runtime.enter();
 
         let opened = Opened::open(config)?;
         let node = opened.node.clone();
         crate::ops::backup::refuse_older_data(&node)?;
+        let listening_threads = SendThreads::start("listener", Priority::Working)?;
+        let listening = listening_threads.handle().enter();
         let mut listener = Listener::bind(
             config.listen,
             config.tls.as_ref(),
             &config.limits(),
             config.behind_proxy,
         )?;
+        drop(listening);
         listener.name_proxies(&config.proxy_urls, config.behind_proxy)?;
         let admin_listener = AdminListener::bind(config)?;
         let send_threads = SendThreads::start("send", Priority::Answering)?;
@@ -160,17 +176,14 @@ impl Running {
         crate::ops::recovery::sparing::serve(&node, bodies.clone());
         let backup_lag = crate::ops::backup::serve(&node);
         let dialer = Dialer::new(node.clone(), config);
-        // Every retraction passes through a feed and a relay's link, which must not stand in line with a storm of clients.
-        let feed_threads = SendThreads::start("feeds", Priority::Working)?;
-        let among_feeds = feed_threads.handle().enter();
+        let clients_threads = SendThreads::start("clients", Priority::Working)?;
         let replicas = Replicas::new(node.clone(), bodies.clone(), dialer.clone(), turns);
         let reads = Reads::new(
             Passes::of_node(&node),
             Source::Node(replicas),
             send_threads.handle().clone(),
-            runtime.handle().clone(),
+            clients_threads.handle().clone(),
         );
-        drop(among_feeds);
         let feeds = Feeds::start(Cores::Shared)?;
         reads.epoch().follow(&node);
         let admission = Admission::new(&node, bodies.clone(), feeds.clone(), reads.clone(), config);
@@ -218,7 +231,7 @@ impl Running {
         });
         runtime.spawn(admin_listener.serve(admin));
         let served = host.clone();
-        runtime.spawn(async move {
+        let accepting = listening_threads.handle().spawn(async move {
             // A greeting tells the time.
             served.node.clock.until_set().await;
             listener.serve(served).await;
@@ -228,10 +241,12 @@ impl Running {
         Ok(Self {
             host,
             dialer,
+            accepting: accepting.abort_handle(),
             _threads: threads,
             _send_threads: send_threads,
-            _feed_threads: feed_threads,
+            _clients_threads: clients_threads,
             runtime,
+            _listening_threads: listening_threads,
         })
     }
 
@@ -268,6 +283,7 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        self.accepting.abort();
         self.host.admission.stop();
     }
 }
@@ -284,9 +300,12 @@ impl Server {
         let (stop, mut stop_asked) = oneshot::channel();
         let (is_serving, serving) = watch::channel(());
         let (report, reports) = mpsc::channel();
+        let clients_threads = Arc::<OnceLock<Handle>>::default();
+        let started = clients_threads.clone();
         let run = move || match Running::start(&config, program) {
             Err(error) => drop(report.send(Err(error))),
             Ok(running) => {
+                started.get_or_init(|| running.host.reads.clients_threads.clone());
                 report.send(Ok(())).ok();
                 report.send(running.serve(&mut stop_asked)).ok();
                 drop(is_serving);
@@ -297,9 +316,16 @@ impl Server {
             stop: Some(stop),
             serving,
             reports,
+            clients_threads,
         };
         server.next_report()?;
         Ok(server)
+    }
+
+    /// Where its clients' connections run, for a test that holds them up.
+    #[doc(hidden)]
+    pub fn clients_threads(&self) -> &Handle {
+        self.clients_threads.wait()
     }
 
     /// Waits until the node stops by itself. [`Server::stop`] then says why.

@@ -72,6 +72,10 @@ struct Connection<S> {
     transfers: Transfers,
     /// The threads that it is on.
     threads: Id,
+    /// Those that its [service](Service::threads) names.
+    ordinary_threads: Option<Handle>,
+    /// Whether any message has come. The first shows whether it is a relay's.
+    has_spoken: bool,
 }
 
 /// What a connection begins with.
@@ -105,6 +109,8 @@ pub(super) async fn serve<S>(
         silences: 0,
         transfers: Transfers::default(),
         threads: Handle::current().id(),
+        ordinary_threads: service.threads().cloned(),
+        has_spoken: false,
     };
     if let Some(place) = &connection.place {
         (connection.parts.iter_mut()).for_each(|part| part.charge_to(&place.account));
@@ -179,11 +185,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             return Poll::Ready(Err(End::Gone));
         }
         let more_to_read = self.read(cx)?;
-        if let Some(threads) = self.parts.iter().find_map(|part| part.threads())
-            && threads.id() != self.threads
-        {
-            return Poll::Ready(Err(End::Moves(threads.clone())));
-        }
+        self.check_threads()?;
         let was_full = self.is_full();
         let mut more_to_write = true;
         for _ in 0..TURN_WRITES {
@@ -194,6 +196,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
             return Poll::Ready(Ok(()));
         }
         Poll::Pending
+    }
+
+    /// Ends the turn if the connection belongs on other threads.
+    fn check_threads(&self) -> Result<(), End> {
+        let ordinary = self.ordinary_threads.as_ref().filter(|_| self.has_spoken);
+        match (self.parts.iter().find_map(|part| part.threads())).or(ordinary) {
+            Some(threads) if threads.id() != self.threads => Err(End::Moves(threads.clone())),
+            _ => Ok(()),
+        }
     }
 
     fn book(&mut self) {
@@ -239,6 +250,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin + 'static> Connection<S> {
                     Ok(Some(message)) => self.receive(message)?,
                     Ok(None) => {}
                     Err(invalid) => return Err(End::Refused(invalid.into())),
+                }
+                if !std::mem::replace(&mut self.has_spoken, true) {
+                    self.check_threads()?;
                 }
             }
         }

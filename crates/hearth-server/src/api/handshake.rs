@@ -14,7 +14,7 @@ use hearth_core::Hash;
 use hearth_core::wire::{Approach, DIRECT_ALPN, PATIENT_ALPN, SESSION_LABEL, early_session};
 use rustls::{HandshakeKind, ProtocolVersion, ServerConfig, ServerConnection};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
@@ -33,6 +33,8 @@ pub(super) const HANDSHAKE_WAIT: Duration = Duration::from_secs(30);
 const PATIENT_WAIT: Duration = Duration::from_secs(60);
 /// So many of those are under way at once. Each brings a backlog, so the network's own pace must set theirs.
 const PATIENT_AT_ONCE: usize = 384;
+/// Each thread lets in so many of them for each round of the clients' line, so a storm comes no faster than that is served.
+const PATIENT_A_ROUND: usize = 16;
 
 /// What follows a handshake.
 pub(super) enum Sequel {
@@ -48,6 +50,7 @@ pub(super) struct Handshakes {
     /// For callers who wait, at the listener's own priority, and for the others. Without them, no handshake waits.
     workers: Option<[Arc<Workers>; 2]>,
     patient_places: Semaphore,
+    patient_turns: Semaphore,
 }
 
 impl Handshakes {
@@ -60,12 +63,22 @@ impl Handshakes {
         config.send_tls13_tickets = 0;
         let http = Arc::new(config.clone());
         (config.alpn_protocols, config.send_half_rtt_data) = (vec![DIRECT_ALPN.into()], true);
+        let threads = Handle::current().metrics().num_workers();
         Arc::new(Self {
             http,
             direct: service.map(|it| (config.into(), it)),
             workers: workers.map(|it| [Workers::new(Handle::current(), None), it]),
             patient_places: Semaphore::new(PATIENT_AT_ONCE),
+            patient_turns: Semaphore::new(PATIENT_A_ROUND * threads),
         })
+    }
+
+    /// Stands in line with the clients who are connected, if they have threads of their own.
+    async fn patient_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let clients = self.direct.as_ref()?.1.threads()?;
+        let turn = self.patient_turns.acquire().await.ok()?;
+        clients.spawn(async {}).await.ok();
+        Some(turn)
     }
 
     /// Answers one caller, whose greeting is to name the proxies in `approach`.
@@ -87,6 +100,16 @@ impl Handshakes {
         let is_patient = offers(PATIENT_ALPN);
         let (config, service) = self.direct.clone().filter(|_| offers(DIRECT_ALPN)).unzip();
         let config = config.unwrap_or_else(|| self.http.clone());
+        let (place, turn) = match is_patient {
+            true => {
+                let place = timeout(PATIENT_WAIT, self.patient_places.acquire()).await?;
+                (
+                    Some(place),
+                    timeout(PATIENT_WAIT, self.patient_turn()).await?,
+                )
+            }
+            false => (None, None),
+        };
         let parts = service.as_ref().map(|it| it.parts());
         let answer = move || {
             let peeked = start.io.tcp.peek(&mut [0]).now_or_never();
@@ -110,15 +133,12 @@ impl Handshakes {
             true => (Class::PatientHandshake, PATIENT_WAIT),
             false => (Class::Handshake, HANDSHAKE_WAIT),
         };
-        let place = match is_patient {
-            true => Some(timeout(PATIENT_WAIT, self.patient_places.acquire()).await?),
-            false => None,
-        };
         let workers = self.workers.as_ref().map(|it| &it[usize::from(is_patient)]);
         let (mut rest, is_greeted) = match workers {
             Some(it) => (it.run(class, patience, answer).await).map_err(io::Error::other)?,
             None => answer(),
         }?;
+        drop(turn);
         let promptly = timeout(SLOW_HANDSHAKE, &mut rest).await;
         drop(place);
         if let Some(credit) = (self.workers.as_ref()).and_then(|[_, it]| it.credit.as_ref()) {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -16,6 +16,7 @@ use std::task::{Context, Poll, Waker, ready};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::{Handle, Id};
 
 use super::places::Place;
 
@@ -172,6 +173,8 @@ impl Drop for Meter {
 /// A client's socket, below TLS and HTTP, which counts what it reads and fails once it is evicted.
 pub(super) struct Metered {
     pub(super) tcp: TcpStream,
+    /// The threads that last read it.
+    threads: Id,
     pub(super) place: Arc<Place>,
     /// Whether the last write went nowhere. The account is not troubled with others.
     is_blocked: bool,
@@ -190,6 +193,11 @@ impl AsyncRead for Metered {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         self.place.check()?;
+        let threads = Handle::current().id();
+        if std::mem::replace(&mut self.threads, threads) != threads {
+            // If this fails, the old threads go on watching it.
+            self.watch_here().ok();
+        }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.tcp).poll_read(cx, buffer))?;
         let read_bytes = buffer.filled().len() - before;
@@ -205,13 +213,22 @@ impl AsyncRead for Metered {
 impl Metered {
     /// `place` must have been taken for `tcp`.
     pub(super) fn new(tcp: TcpStream, place: Arc<Place>) -> Self {
-        place.descriptor.get_or_init(|| tcp.as_raw_fd());
+        *place.descriptor.lock() = Some(tcp.as_raw_fd());
         Self {
             tcp,
+            threads: Handle::current().id(),
             place,
             is_blocked: false,
             opening: None,
         }
+    }
+
+    /// Has the current threads watch the socket, so that its bytes wait for no others.
+    fn watch_here(&mut self) -> io::Result<()> {
+        let copy = TcpStream::from_std(self.tcp.as_fd().try_clone_to_owned()?.into())?;
+        *self.place.descriptor.lock() = Some(copy.as_raw_fd());
+        self.tcp = copy;
+        Ok(())
     }
 
     /// Sends what a walker has left.

@@ -48,6 +48,11 @@ pub trait Service: Send + Sync + 'static {
     fn parts(&self) -> Vec<Box<dyn Part>>;
     /// The XRPC methods, but for `describeServer` and `connect`.
     fn routes(&self) -> Router;
+    /// The threads that a connection goes to with its first message, unless a part names others. Without them it stays
+    /// on the listener's.
+    fn threads(&self) -> Option<&Handle> {
+        None
+    }
 }
 
 /// One concern of one connection, such as its submissions or its feeds. It is dropped when the

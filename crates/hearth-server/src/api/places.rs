@@ -2,9 +2,9 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::os::fd::RawFd;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
 use anyhow::ensure;
 use bytes::Bytes;
@@ -150,7 +150,7 @@ impl Places {
             meter: Meter::new(self.intake.clone()),
             account: self.outflow.account(),
             traffic: Traffic::default(),
-            descriptor: OnceLock::new(),
+            descriptor: Mutex::default(),
             unsent: Mutex::default(),
         }))
     }
@@ -177,8 +177,8 @@ pub(super) struct Place {
     pub(super) meter: Meter,
     pub(super) account: Account,
     pub(super) traffic: Traffic,
-    /// That of the socket.
-    pub(super) descriptor: OnceLock<RawFd>,
+    /// That of the socket. It changes only while the connection reads, when no walker has a copy.
+    pub(super) descriptor: Mutex<Option<RawFd>>,
     /// What the socket did not take of a walker's [shortcut](super::outlet). It goes before anything else.
     pub(super) unsent: Mutex<Bytes>,
 }

@@ -262,3 +262,26 @@ async fn a_connection_moves_as_often_as_a_part_asks() {
     }
     runtime.shutdown_background();
 }
+
+#[tokio::test]
+async fn a_socket_is_watched_by_the_threads_that_read_it() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let near = tokio::net::TcpStream::connect(listener.local_addr().unwrap());
+    let (mut near, (far, caller)) = (near.await.unwrap(), listener.accept().unwrap());
+    far.set_nonblocking(true).unwrap();
+    let place = Places::new(&Limits::default(), false).take(caller.ip());
+    // Nothing drives it, so it never sees any bytes.
+    let stalled = (tokio::runtime::Builder::new_current_thread().enable_io()).build();
+    let stalled = stalled.unwrap();
+    let entered = stalled.enter();
+    let mut far = intake::Metered::new(far.try_into().unwrap(), place.unwrap());
+    drop(entered);
+    near.write_u8(7).await.unwrap();
+    let read = tokio::time::timeout(Duration::from_secs(30), far.read_u8()).await;
+    stalled.shutdown_background();
+    assert_eq!(read.unwrap().unwrap(), 7);
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(&far.tcp);
+    assert_eq!(*far.place.descriptor.lock(), Some(descriptor));
+}

@@ -1,7 +1,7 @@
 //! The threads that send to crowds.
 //!
-//! A frame wakes all its readers at once. On the threads that take submissions and talk to other
-//! nodes, every write would wait behind that crowd, several times over. So a connection that joins
+//! A frame wakes all its readers at once. On the threads that take submissions,
+//! every write would wait behind that crowd, several times over. So a connection that joins
 //! a crowd moves to these threads, which also yield the processor to the others. Calls are answered
 //! here too.
 
@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::priority::Priority;
 
-/// A runtime for connections that follow crowded groups.
+/// A runtime beside the process's own, such as for connections that follow crowded groups.
 pub(crate) struct SendThreads(Option<Runtime>);
 
 impl SendThreads {

@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod compact;
 mod conditions;
+mod crowded_out;
 mod crowds;
 mod cuts;
 mod damage;

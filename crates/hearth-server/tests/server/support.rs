@@ -55,7 +55,7 @@ pub(crate) fn free_address() -> SocketAddr {
 
 /// Nodes are named by their numbers, from 1.
 pub(crate) struct Cluster {
-    servers: BTreeMap<usize, Server>,
+    pub(crate) servers: BTreeMap<usize, Server>,
     pub(crate) configs: BTreeMap<usize, Config>,
     pub(crate) folder: TempDir,
 }

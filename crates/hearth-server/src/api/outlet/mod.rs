@@ -169,8 +169,8 @@ impl Shared<AnySocket> {
             }
             !self.is_full && queued.is_ok()
         });
-        let descriptor = self.place.as_ref().and_then(|it| it.descriptor.get());
-        self.shortcut = key.zip(descriptor).map(|(key, &descriptor)| Shortcut {
+        let descriptor = self.place.as_ref().and_then(|it| *it.descriptor.lock());
+        self.shortcut = key.zip(descriptor).map(|(key, descriptor)| Shortcut {
             key,
             descriptor,
             written_bytes: 0,

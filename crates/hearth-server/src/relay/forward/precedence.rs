@@ -3,7 +3,7 @@
 //! Every connection is a task, and tasks run in turn. On a relay that is short of cores one round of them takes
 //! seconds, and a live edit would wait a round on its way in and another for its answer. So while that line is long,
 //! a connection that sends a live edit moves to threads that the system runs first. Otherwise it stays, since
-//! its socket is watched where it began, and each message would cost one more wake-up.
+//! a move costs several system calls.
 
 use std::time::Duration;
 
