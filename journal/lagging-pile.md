@@ -34,7 +34,17 @@ That run's delays say nothing of what live edits pay. Two small mends came after
 
 A second such run, with seed 903 and those mends, had cores to spare and a disk that others had filled: a node synced its texts about once a second, and live edits waited 1.1 to 1.4 s on the nodes at the median, in all four ways.
 The pace stayed at 3,500, and the hot group passed 1,135 and 1,367 edits a second without its window, and 2,891 and 3,140 with it. The last of these also had twice the shard's room, which still held it for 20% of the time, so we left that alone.
-**Part of that gain was a bug.** A gate takes no more runs while a window of edits waits for the texts of revisions, and the lagging pile passed that bound too. It now keeps to it. Neither run drained in its time, and neither was repeated with that mend.
+**Part of that gain was a bug.** A gate takes no more runs while a window of edits waits for the texts of revisions, and the lagging pile passed that bound too. It now keeps to it. Neither run drained in its time. The first had the bug too, on a disk that synced over 100 times a second.
+
+A third run, with seed 904 and that mend, had quiet cores and a quiet disk. We cut it 54 s into the storm, so 109,410 edits had no verdict. Each row has 13 or 14 seconds, from the time in which servers waited for turns.
+The pace stayed at 3,500, and rejected edits use none of it. Half of the second row's seconds had twice the shard's room.
+
+| | The hot group's backlog, edits a second | Held by: the pace, % | Credit | Live edits on the nodes: p50; p99, ms |
+|---|---|---|---|---|
+| Without its own window and first turn | 3,017 | 38 to 51 | 39 to 50 | 13 to 14; 32 to 34 |
+| **With them** | 3,900 | 89 to 90 | 8 | 13 to 14; 29 to 32 |
+
+So on a host that is not late the gain is 29%, and live edits showed no cost. The other groups were through in about 45 s, and the rest of the tail was the cap for phones. The worst day itself and the whole network have not been run with these changes.
 
 | Left on paper | Why |
 |---|---|
