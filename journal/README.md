@@ -169,6 +169,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-the-journal](checking-the-journal.md): Checking the journal of texts from outside
 - [checking-the-stories](checking-the-stories.md): The stories of faults, once more
 - [stricter-tests](stricter-tests.md): Making four tests strict again, and a review of steering's wire form
+- [checking-0.3.0-changes](checking-0.3.0-changes.md): Trying to break the last changes before 0.3.0, and reviewing their tests
 - [checking-rules-7](checking-rules-7.md): Checking version 7 of the rules from outside
 - [checking-the-beat](checking-the-beat.md): Checking early decisions and the rewind from outside
 - [checking-sends-and-texts](checking-sends-and-texts.md): Checking the shortcut for sends, and the syncs of texts

@@ -328,3 +328,6 @@ It is now [an edit that only shuts](bugs/lost-conflict-leaves-group-public.md), 
 A reviewer who wrote none of these read all but `differential::command`. The change to `pairs` would have hidden a root key that never vouches, and was [narrowed](#four-tests-are-strict-again). The rest are as strict as before, and `trusting` is stricter.
 But the eight that abandon the edit that shuts no longer take the path that `group set --public false` does.
 None of the three in `stranded` now shows what that edit does after a restore.
+## The last review
+
+A model that wrote none of the changes since 05348bcc [reviewed each](checking-0.3.0-changes.md#the-changed-tests). It made the server tests' `Reader` fail again on a `#cutOff` that no poll has caused.

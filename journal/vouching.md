@@ -76,3 +76,5 @@ A model that wrote none of this tried to refute these arguments, by reading. It 
 
 - **The two pasts are alike only if nobody who is back saw the revocation.** In a public group the other members' servers did see its entry, but such a group lists no closings, so they cannot prove it. A rule that let them would stop the phone's public posts and its bans, and silence no honest device. So that case is not built, and is not impossible.
 - **The fourth promise does not cover revoking.** The better reason for that row is that the edit may be the honest member's revocation of a thief.
+
+A [later review](checking-0.3.0-changes.md#the-arguments-about-vouching) found two rows that the code does not keep.

@@ -1,46 +1,61 @@
 //! Changes to the core: the profile, channels and roles.
 
 use serde::Serialize;
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::decide::{Case, Halt, Ruling, Sameness, ensure, unless};
 use super::{Ledger, Memo};
 use crate::page::{KeyDigest, Version};
 use crate::{
-    Action, ChannelNo, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, RoleNo,
-    RoleSpec, limits,
+    Action, ChannelNo, EditId, Effect, MemberNo, PageKey, Permission, PublicKey, Reason, Rejection,
+    RoleNo, RoleSpec, limits,
 };
 
 /// The object that a change is for, and the version that it replaces. `None` creates one.
 type Change<'a> = Option<(&'a EditId, &'a EditId)>;
 
-/// Names the version of the profile whose name and About an edit kept, since it only shut the group.
+/// Names what came before an edit that only shut the group.
 #[derive(Serialize)]
 struct Beneath(EditId);
 
+#[derive(Clone, Copy, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+struct Shutting {
+    /// The version whose name and About it kept.
+    whole: EditId,
+    key: PublicKey,
+    /// The version since which only that key has shut the group.
+    alone_since: EditId,
+}
+
 impl Memo for Beneath {
     const KIND: &str = "beneath";
-    type Value = EditId;
+    type Value = Shutting;
 }
 
-/// The last version that set the whole profile, as of `version`.
-fn whole_version<L: Ledger>(ledger: &mut L, version: EditId) -> Result<EditId, L::Error> {
-    Ok(Beneath(version).get(ledger)?.unwrap_or(version))
-}
-
-/// Takes note of a new edit that is about to be saved.
-pub(super) fn note<L: Ledger>(ledger: &mut L, id: EditId, action: &Action) -> Result<(), L::Error> {
+/// Takes note of a new edit that `key` has signed, and that is about to be saved.
+pub(super) fn note<L: Ledger>(
+    ledger: &mut L,
+    (id, key): (EditId, PublicKey),
+    action: &Action,
+) -> Result<(), L::Error> {
     if matches!(action, Action::SetProfile { shuts: true, .. })
         && let Some(now) = (ledger.page(PageKey::Core)?.core()).and_then(|it| it.profile_version)
     {
-        let whole = whole_version(ledger, now.id)?;
-        Beneath(id).put(ledger, &whole);
+        let last = Beneath(now.id).get(ledger)?;
+        let shutting = Shutting {
+            whole: last.map_or(now.id, |it| it.whole),
+            key,
+            alone_since: (last.filter(|it| it.key == key)).map_or(now.id, |it| it.alone_since),
+        };
+        Beneath(id).put(ledger, &shutting);
     }
     Ok(())
 }
 
 impl<L: Ledger> Case<'_, L> {
     /// An author cannot know what their own pending edit that only shuts will keep. So their next change names the
-    /// version before it. That is current too, unless the change would move an entrance that its author has not seen.
+    /// version before it. That is current too, unless the change would move an entrance that its author has not seen,
+    /// or open what another key has shut since.
     #[expect(clippy::expect_used, reason = "the group is founded")]
     pub(super) fn set_profile(&mut self, actor: MemberNo, action: &Action) -> Ruling<Effect, L> {
         self.permitted(actor, Permission::Profile)?;
@@ -57,10 +72,18 @@ impl<L: Ledger> Case<'_, L> {
         } = action
             && let Err(conflict) = is_current(version, &replaces)
         {
-            let mut whole = |it| whole_version(self.ledger, it).map_err(Halt::Storage);
+            let mut beneath = |it| Beneath(it).get(self.ledger).map_err(Halt::Storage);
+            let (last, named) = (beneath(version.id)?, beneath(replaces)?);
+            let is_same =
+                last.map_or(version.id, |it| it.whole) == named.map_or(replaces, |it| it.whole);
             let is_seen =
                 saw == Some(now) || (profile.public, profile.open) == (now.public, now.open);
-            if !(is_seen && whole(version.id)? == whole(replaces)?) {
+            // What its author saw may be their own shutting, which looks just like another's.
+            let undoes_another = (profile.public && !now.public || profile.open && !now.open)
+                && !last.is_some_and(|it| {
+                    it.key == self.signer.key && (it.alone_since == replaces || named == last)
+                });
+            if !(is_seen && is_same) || undoes_another {
                 return Err(conflict.into());
             }
         }

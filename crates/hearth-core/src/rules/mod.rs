@@ -203,7 +203,7 @@ fn admit_edit<L: Ledger>(
             }
             seal::vouching::note(ledger, &entry, is_new, rules)?;
             if is_new {
-                manage::note(ledger, id, &edit.action)?;
+                manage::note(ledger, (id, signer.key), &edit.action)?;
             }
             reasons::note(ledger, &entry);
             strangers::note(ledger, &entry, rules)?;

@@ -67,6 +67,34 @@ fn a_change_to_the_version_before_it_is_saved_unless_it_would_open_the_group_uns
 }
 
 #[test]
+fn taking_it_back_undoes_nobody_elses() {
+    let orders: [&[&str]; 5] = [
+        &["mod"],
+        &["mod", "mod"],
+        &["owner", "mod"],
+        &["mod", "owner", "mod"],
+        &["mod/phone", "mod"],
+    ];
+    for shutters in orders {
+        let mut s = Stage::new();
+        s.save("owner", publish(&s));
+        let (shutting, mut undoing) = (shut(&s, false), publish(&s));
+        for name in shutters {
+            s.save(name, shutting.clone());
+        }
+        if let Action::SetProfile { saw, .. } = &mut undoing {
+            *saw = Some(s.core().entrance());
+        }
+        if shutters.iter().all(|it| *it == "mod") {
+            s.save("mod", undoing);
+        } else {
+            s.reject("mod", undoing, Reason::Conflict, s.head());
+            s.save("mod", publish(&s));
+        }
+    }
+}
+
+#[test]
 fn it_opens_nothing_and_is_rejected_only_where_anyone_could_walk_in_unforeseen() {
     let mut s = Stage::new();
     let door = |s: &Stage, on| Action::SetDoor {

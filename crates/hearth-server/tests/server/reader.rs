@@ -188,8 +188,10 @@ impl Reader {
             }
             ServerMessage::Head(head) => self.heads.push(head),
             ServerMessage::Ended(ended) => self.ended = Some(ended.problem),
-            // A node says the first on a busy machine, and the second after a poll that met an election.
-            ServerMessage::Slow(_) | ServerMessage::CutOff(_) => {}
+            // A node says this on a busy machine.
+            ServerMessage::Slow(_) => {}
+            // The poll may have met an election.
+            ServerMessage::CutOff(_) if self.client.has_polled => {}
             other => panic!("unexpected: {other:?}"),
         }
     }

@@ -215,6 +215,7 @@ pub(crate) struct Client {
     pub(crate) hello: Hello,
     /// The latest credit.
     pub(crate) credit: u32,
+    pub(crate) has_polled: bool,
 }
 
 impl Client {
@@ -232,11 +233,13 @@ impl Client {
         Self {
             socket,
             credit: hello.credit,
+            has_polled: false,
             hello,
         }
     }
 
     pub(crate) async fn send(&mut self, message: ClientMessage) {
+        self.has_polled |= matches!(message, ClientMessage::Poll(_));
         self.socket
             .send(Message::binary(message.encode()))
             .await

@@ -271,3 +271,29 @@ fn a_change_to_private_that_a_carrier_brings_loses_to_no_other_change_of_the_pro
         [&"Mondays".into(), &serde_json::json!(false)]
     );
 }
+
+#[test]
+fn going_private_and_back_while_offline_publishes_nothing_that_another_has_made_private() {
+    let mut dev = Dev::start();
+    let (mo, owner) = dev.members();
+    let stranger = dev.add_home("stranger");
+    let [shut, untouched] = &[(); 2].map(|()| owner.found_with(&[&mo]));
+    for group in [shut, untouched] {
+        owner.ok(&["role", "create", group, "mod", "--permissions", "profile"]);
+        owner.ok(&["role", "give", group, "mod", &mo.did()]);
+        mo.fresh(&["members", group]);
+    }
+    dev.go_offline("home-a");
+    let undoings = [shut, untouched].map(|group| {
+        mo.queue(&["group", "set", group, "--public", "false"]);
+        mo.queue(&["group", "set", group, "--public", "true"])
+    });
+    owner.ok(&["group", "set", shut, "--public", "false"]);
+    owner.post(shut, "between us");
+
+    dev.go_online("home-a");
+    let [lost, saved] = undoings.map(|it| mo.verdict(&it));
+    let read = stranger.run(&["read", shut]);
+    assert!(read.err.contains("private"), "{}", read.out);
+    assert_eq!([&lost["reason"], &saved["status"]], ["conflict", "saved"]);
+}

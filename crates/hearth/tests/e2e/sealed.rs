@@ -930,3 +930,54 @@ fn a_slow_clock_does_not_get_a_later_unban_rejected() {
     let unban = moderator.queue(&["unban", group, banned]);
     assert_eq!(moderator.verdict(&unban)["status"], "saved");
 }
+
+#[test]
+fn a_server_with_its_root_key_is_never_left_waiting_by_a_standing_or_power_that_comes_after_a_loss()
+{
+    let mut dev = Dev::start();
+    let (owner, member) = dev.members();
+    let [promoted, shut] = &[(); 2].map(|()| owner.found_with(&[&member]));
+    let [left, banned] = &[(); 2].map(|()| owner.found_private_with(&[&member]));
+    let asked = &owner.found_private_with(&[]);
+    member.ok(&["leave", left]);
+    owner.ok(&["ban", banned, &member.did()]);
+    owner.ok(&["group", "door", asked, "--approval", "true"]);
+    member.run(&["join", asked]);
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-b");
+    eventually("the seals have gone", || {
+        (dev.on_first_node(&["seals"]).out).contains("Nothing is sealed")
+    });
+
+    let saves = |args: &[&str]| {
+        let mut edit = Value::Null;
+        eventually(&args.join(" "), || {
+            let ran = member.run(&[args, &["--json"]].concat());
+            edit = serde_json::from_str(&ran.out).unwrap_or_default();
+            edit["id"].is_string()
+        });
+        assert_eq!(member.verdict(&edit)["status"], "saved", "{args:?}");
+    };
+    owner.ok(&[
+        "role",
+        "create",
+        promoted,
+        "staff",
+        "--permissions",
+        "invite",
+    ]);
+    owner.ok(&["role", "give", promoted, "staff", &member.did()]);
+    member.fresh(&["members", promoted]);
+    saves(&["invite", "create", promoted]);
+    owner.ok(&["group", "set", shut, "--public", "false"]);
+    owner.ok(&["unban", banned, &member.did()]);
+    owner.ok(&["approve", asked, &member.did()]);
+    for group in [left, banned] {
+        saves(&["join", group]);
+    }
+    for group in [shut, left, banned, asked] {
+        saves(&["post", group, "general", "back again"]);
+        assert_eq!(member.texts(group), ["back again"]);
+    }
+}
