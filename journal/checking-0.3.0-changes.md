@@ -1,6 +1,7 @@
 # Trying to break the last changes before 0.3.0
 
 A model that wrote none of them read the changes to saving, reading and access since 05348bcc, and every existing test that they changed. It had about half an hour, so most verdicts come from reading. Nothing here was run under load.
+The builders' process tests of a hung disk, of private channels and of a device that may be stolen passed, and so did the browser's `conflicts`, `forms` and `marks`. No new slow disk or lying relay was set up.
 
 ## The changes
 
@@ -43,7 +44,7 @@ The core of [the argument](vouching.md#what-is-left) stands: the two pasts leave
 | The test of pairs, told twice | Yes. The first telling draws from the earlier 30 lots. |
 | The test of pairs gives a phrase | Yes, since 0162de46. Before that it confirmed on every device, which hid a server that has its root key and fails to vouch. |
 | The checker's `aftermath` gives a phrase | Yes. It does so only if the server with the root key is revoked or offline. |
-| `offline::order`, `stranded`, `private`, `conflicts.test.js`, `forms.test.js` | Yes. Their assertions are the same, or follow the new edit. Only `conflicts.test.js` has posts behind a rejected edit that shuts. |
+| `offline::order`, `stranded`, `private`, `conflicts.test.js`, `forms.test.js` | Yes. Their assertions are the same, or follow the new edit. Only `conflicts.test.js` has posts behind a rejected edit that shuts, and [none follows one through a restore](changed-tests.md#a-change-to-private-no-longer-loses-a-conflict). |
 | `outnumber_the_seal`, the load tool's model, the client's mock world, and the added `shuts: false` | Yes |
 | `texts_outlast_an_outage_a_dead_line_and_time_offline` | Yes, for the rule as it now is. The case that left it has a test that demands the opposite. |
 | The differential tests | From b90218df to 2158fec3 they gave rules 5 and 6 a header of version 7, and failed. They are as before now. |
