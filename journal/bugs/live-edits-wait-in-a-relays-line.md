@@ -33,6 +33,7 @@ Both ran at the same time from one program, with the rule turned off in one, on 
 | The relay's processor time | 57 s | 56 s |
 
 So newcomers pay for it. Hiding is counted from the acknowledgment, which now comes a round sooner.
+At full size, where the relays had cores to spare, [the fix showed no gain](relay-behind-never-catches-up.md#measured), and live edits were slower in the one pair of runs.
 
 ## Wrong guesses
 

@@ -14,20 +14,19 @@
 
 ## Measured
 
-Each is one run of all of `overload/lost-zones`, with seed 82. The second has these fixes and [the one for relays' writers](live-edits-wait-in-a-relays-line.md), which were not run apart.
-They are no fair pair. The first had 32 cores, of which its host stole up to 37%, and left the load tool 14. The second had 24, with builds at a low priority beside it, and left the tool seven.
+Each column is one run of all of `overload/lost-zones`, with seed 82. "With" has these fixes and [the one for relays' writers](live-edits-wait-in-a-relays-line.md), which were not run apart.
+Only the middle two are a pair, on 24 cores with few builds beside them. The first had 32 cores, of which its host stole up to 37%. The last ran beside the whole test suite. The load tool had 14 cores in the first, and seven in the others, which it filled.
 
-| | `4d840d05` | With the fixes |
-|---|---|---|
-| Readers who saw a retraction over 30 s late | 19 | None |
-| The hot group's retractions hidden: median, p99, slowest | 3.4, 37, 40 s | 0, 3.5, 10.7 s |
-| Its verdicts: median, p99, slowest | 0.85, 12.2, 32 s | 0.16, 3.8, 25 s |
-| Other groups' verdicts: median, p99, slowest | 0.19, 5.3, 30 s | 0.18, 5.4, 35 s |
-| The storm's drain, of 120 s allowed | 91 s | 121 s |
-| The hot group's erasures on unwatched servers: median, slowest | 18, 62 s | 50 s, and 28% never ended |
-| Views that had not settled at the end | None | 41,445 |
+| | `4d840d05`, starved | Without | With | With, crowded |
+|---|---|---|---|---|
+| Readers who saw a retraction over 30 s late | 19 | None | None | None |
+| The hot group's retractions hidden: p99, slowest | 37, 40 s | 0.04, 0.3 s | 0.13, 2.1 s | 3.5, 10.7 s |
+| Its verdicts: median, p99, slowest | 0.85, 12.2, 32 s | 0.13, 1.6, 4.7 s | 0.20, 2.4, 7.8 s | 0.16, 3.8, 25 s |
+| Other groups' verdicts: median, p99, slowest | 0.19, 5.3, 30 s | 0.11, 1.8, 4.3 s | 0.13, 2.4, 8.3 s | 0.18, 5.4, 35 s |
+| The storm's drain, of 120 s allowed | 91 s | 103 s | 94 s | 121 s |
+| The hot group's erasures on unwatched servers: median, and the share that never ended | 18 s, none | 41 s, 13% | 32 s, 4% | 50 s, 28% |
+| Views that had not settled at the end | None | 20,210 | 13,014 | 41,445 |
 
-In the second run, the hot group's feed at a relay was never found over 1.3 s behind, in samples a second apart. Every edit got its verdict.
-
-**The last three rows are worse, and we have not shown why.** The tool's cores were full from second 26, and it puts off servers that have no live edit. Their polls fell to a quarter while the relays still had idle time, so we believe that the tool is the cause.
-But both fixes take time from backlog and from unwatched servers. On one starved relay, the fix for writers left the slowest erasure and the drain as they were. A run with enough cores for the tool would settle it.
+**So these runs do not show that the fixes work.** With its cores to itself, the code without them hid every retraction in time too. The late retractions need starved nodes, and we have no such run with the fixes.
+In the pair, live edits were slower with them, and backlog and erasures quicker. That run took the storm half as fast again until the kill, and its busiest nodes were others, so one pair cannot tell a cost from chance.
+Every edit got its verdict in all four. The tool puts off servers that have no live edit, so we believe that it accounts for much of the last two rows.
