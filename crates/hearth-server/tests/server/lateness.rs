@@ -165,3 +165,31 @@ async fn an_outage_is_reported_to_a_client_that_only_polls() {
         .await;
     }
 }
+
+/// A client that is told of an outage keeps its texts, though they may have been retracted.
+#[tokio::test]
+async fn a_sound_host_reports_no_outage_and_sends_nobody_away() {
+    // A lone node meets no election, and is slower than no other.
+    let (cluster, _, _, group) = founded(1).await;
+    let relay = cluster.relay(&[cluster.address(1)]);
+    for address in [cluster.address(1), relay.address()] {
+        let mut reader = Reader::start(address, after(group, 0)).await;
+        reader.head().await;
+        for token in 1..=3 {
+            let poll = Poll {
+                token,
+                summaries: Vec::new(),
+                awake: None,
+                nonce: None,
+            };
+            reader.client.send(ClientMessage::Poll(poll)).await;
+            loop {
+                match reader.client.receive().await.unwrap() {
+                    ServerMessage::Heads(_) => break,
+                    it @ (ServerMessage::CutOff(_) | ServerMessage::Slow(_)) => panic!("{it:?}"),
+                    _ => {}
+                }
+            }
+        }
+    }
+}

@@ -188,10 +188,10 @@ impl Reader {
             }
             ServerMessage::Head(head) => self.heads.push(head),
             ServerMessage::Ended(ended) => self.ended = Some(ended.problem),
-            // A node says this on a busy machine.
+            // On a busy machine, one node may be slower than the others.
             ServerMessage::Slow(_) => {}
             // The poll may have met an election.
-            ServerMessage::CutOff(_) if self.client.has_polled => {}
+            ServerMessage::CutOff(_) if self.client.has_polled_in_vain => {}
             other => panic!("unexpected: {other:?}"),
         }
     }

@@ -215,7 +215,8 @@ pub(crate) struct Client {
     pub(crate) hello: Hello,
     /// The latest credit.
     pub(crate) credit: u32,
-    pub(crate) has_polled: bool,
+    /// Whether a poll has left a group unconfirmed.
+    pub(crate) has_polled_in_vain: bool,
 }
 
 impl Client {
@@ -233,13 +234,12 @@ impl Client {
         Self {
             socket,
             credit: hello.credit,
-            has_polled: false,
+            has_polled_in_vain: false,
             hello,
         }
     }
 
     pub(crate) async fn send(&mut self, message: ClientMessage) {
-        self.has_polled |= matches!(message, ClientMessage::Poll(_));
         self.socket
             .send(Message::binary(message.encode()))
             .await
@@ -264,7 +264,11 @@ impl Client {
         loop {
             let message = timeout(DEADLINE, self.socket.next()).await.unwrap()?.ok()?;
             if message.is_binary() {
-                return ServerMessage::decode(message.as_payload()).unwrap();
+                let message = ServerMessage::decode(message.as_payload()).unwrap();
+                if let Some(ServerMessage::Heads(heads)) = &message {
+                    self.has_polled_in_vain |= !heads.unconfirmed.is_empty();
+                }
+                return message;
             }
         }
     }
