@@ -174,6 +174,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-the-beat](checking-the-beat.md): Checking early decisions and the rewind from outside
 - [checking-sends-and-texts](checking-sends-and-texts.md): Checking the shortcut for sends, and the syncs of texts
 - [checking-after-tickets](checking-after-tickets.md): Checking the promises after tickets and the upgrade command
+- [checking-overload-changes](checking-overload-changes.md): Reading the last changes for overload, and their tests
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [checking-tickets-upgrade-and-tokens](checking-tickets-upgrade-and-tokens.md): Checking those, and the operators' pages, from outside
 - [checking-as-a-newcomer](checking-as-a-newcomer.md): From the package to a first post, and back from a loss, by the manual alone

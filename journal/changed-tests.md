@@ -307,7 +307,7 @@ The checker's guarded copies, the test of pairs, `mirror.rs` and `polls.rs` [now
 |---|---|
 | `texts_outlast_an_outage_a_dead_line_and_time_offline` stood for a dead line with `Frozen` servers, whose machines accept connections. It now uses `OutOfReach`, which accepts none. The rule for frozen servers was [reversed](bugs/starved-relay-keeps-text-alive.md#the-third-fix), and `servers_too_starved_to_speak_keep_no_text_alive` demands the opposite of the old case. | It no longer demands that texts outlast a frozen server. |
 | The client's mock world sends `#cutOff` after a poll that it cannot confirm, as servers now do. `an_outage_is_reported_to_a_client_that_only_polls` checks that of a real node and relay. | No |
-| The server tests' `Reader` passes over `#slow` and `#cutOff`, as it did over `#late` and `#unserved`. Three tests of polls had failed on a `#slow`, on a machine with a load of 230. | A needless `#slow` or `#cutOff` no longer fails those tests. |
+| The server tests' `Reader` passes over `#slow` and `#cutOff`, as it did over `#late` and `#unserved`. Three tests of polls had failed on a `#slow`, on a machine with a load of 230. | A needless `#slow` or `#cutOff` no longer failed those tests. A review [made that strict again](checking-overload-changes.md#the-changed-tests). |
 
 ## A change to private no longer loses a conflict
 
