@@ -22,7 +22,7 @@ The builders' process tests of a hung disk, of private channels and of a device 
 **A void proof lets an unvouched device use its powers.** `take_on_trust` decides an edit whose proof was signed by a replaced key, and takes its device for trusted. Whoever stole that key can forge such a proof. In [a probe](experiments/void-proof/README.md), the same unban waited with no proof, and was saved with a void one.
 It takes a stolen device, the loss of its revocation, and a stolen signing key. The fix is to ask whether the device that vouches for the proof is trusted, and the rules are told that only of the run's own key. It also makes honest lost edits wait for a root key, and there was no time to test that against the order in which a server returns edits and vouches.
 
-**An edit that closes a group can carry any name and About.** `tightens` compares only `public` and `open`, so an unvouched device's whole profile passes. This comes from reading.
+**An edit that closes a group can carry any name and About.** `tightens` compares only `public` and `open`, so an unvouched device's whole profile passes. This came from reading, and [a test](../crates/hearth-core/tests/rules/unvouched.rs) has since shown both faults.
 
 ## The arguments about vouching
 

@@ -23,7 +23,7 @@ So a proof costs at most two more messages on lasting connections behind relays,
 ## Limits
 
 - Two relays that both lie can still lose a proof. So can a node that has not judged it after 20 seconds and then dies.
-- A view keeps four. One that a relay has had gives way first, so a client that returns to one lying relay four times, with news each time, loses the oldest.
+- A view keeps four. One that a relay has had gives way first, so a client that connects to one lying relay four times, with news each time, loses the oldest.
 - A program that writes to a group without following it has no view to keep them in, and shows only its newest attestation.
 
 A receipt would end the first. No bounded list can end the second.

@@ -109,3 +109,33 @@ fn a_proof_that_one_relay_has_had_outlasts_a_restart() {
     world.run(STAY_MS);
     assert_eq!(shown(&world).filter(|it| **it == proof).count(), 1);
 }
+
+/// Whether a node is shown a proof after so many connections to one relay, which never passes it on.
+fn reaches_a_node_after(connections: usize) -> bool {
+    let mut world = following(Unattended::default(), true);
+    let mut greet = std::mem::replace(&mut world.meddler, Box::new(|_| true));
+    world.meddler = Box::new(move |message| {
+        // Every address leads to the same relay, since its key is made from this.
+        if let ServerMessage::Hello(hello) = message {
+            hello.challenge = vec![0].into();
+        }
+        greet(message)
+    });
+    let proof = move_on(&mut world, STAY_MS).remove(0);
+    for _ in 1..connections {
+        move_on(&mut world, STAY_MS);
+    }
+    with_identities(&mut world, false);
+    move_on(&mut world, STAY_MS).contains(&proof)
+}
+
+#[test]
+fn a_proof_outlasts_three_connections_to_a_relay_that_lies() {
+    assert!(reaches_a_node_after(3));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_proof_outlasts_four_connections_to_a_relay_that_lies() {
+    assert!(reaches_a_node_after(4), "known issue");
+}

@@ -7,7 +7,7 @@ use hearth_core::format::trust::{Spared, SparedKey, Trust};
 use hearth_core::page::{Member, SealStep, Waiver};
 use hearth_core::rules::seal::{self, LineageOf};
 use hearth_core::rules::{
-    Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, reset, sequel,
+    Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, admit_from, reset, sequel,
 };
 use hearth_core::*;
 
@@ -33,6 +33,8 @@ pub(crate) struct Host {
     waives: bool,
     /// Version 4 could note one field of an edit and then reject it for the other, which fails an audit.
     pub(crate) is_unaudited: bool,
+    /// Whether the edits of unvouched devices wait, as at a node. Otherwise every device is trusted.
+    pub(crate) holds_unvouched: bool,
 }
 
 impl Deref for Host {
@@ -66,6 +68,7 @@ impl Host {
             evidence: Vec::new(),
             waives: true,
             is_unaudited: false,
+            holds_unvouched: false,
         }
     }
 
@@ -260,7 +263,10 @@ impl Host {
             self.take_step(Some(SealStep::Ended { waive }));
         }
         let (head, now_ms) = (self.head(), self.now_ms);
-        let Ok(answers) = admit(&mut self.stage.ledger, &run, Terms { rules, now_ms });
+        let (ledger, signer) = (&mut self.stage.ledger, (run.run.author, run.run.key));
+        let is_unvouched = self.holds_unvouched
+            && seal::vouching::is_unvouched(ledger, signer, self.epoch) == Ok(true);
+        let Ok(answers) = admit_from(ledger, &run, Terms { rules, now_ms }, is_unvouched);
         let is_new = self.head() > head;
         self.evidence
             .extend(is_new.then(|| (written.run.clone(), rules)));

@@ -28,5 +28,6 @@ mod stage;
 mod trusting;
 mod turns;
 mod twins;
+mod unvouched;
 mod vouching;
 mod waiting;

@@ -8,7 +8,7 @@ use crate::stage::{JOIN, device, did, key, role};
 
 impl Host {
     /// An edit with a proof by the host's own key, which says what its author likes.
-    fn forge(&mut self, name: &str, action: Action, after: &[&Kept]) -> Kept {
+    pub(crate) fn forge(&mut self, name: &str, action: Action, after: &[&Kept]) -> Kept {
         self.forge_at(1_000_000, name, action, after)
     }
 
