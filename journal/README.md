@@ -131,6 +131,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [bots](bots.md): The local API's schema, limited tokens, and plain fields in `follow`
 - [upgrade-command](upgrade-command.md): Restarting all nodes together with a new program
 - [checking-private-channels](checking-private-channels.md): Trying to read private channels and reports from outside
+- [checking-a-large-community](checking-a-large-community.md): 2,000 members and 50,000 posts, compared with a model
 - [tickets](tickets.md): Ending the wait after a clean reboot beside a dead node
 - [limits-reviewed](limits-reviewed.md): Five known issues that no system can fix
 - [limits-and-status](limits-and-status.md): Limits on clients, and the status page
