@@ -175,6 +175,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [checking-the-beat](checking-the-beat.md): Checking early decisions and the rewind from outside
 - [checking-sends-and-texts](checking-sends-and-texts.md): Checking the shortcut for sends, and the syncs of texts
 - [checking-after-tickets](checking-after-tickets.md): Checking the promises after tickets and the upgrade command
+- [checking-0.3.0](checking-0.3.0.md): Checking the promises on the released code, and the run that failed
 - [checking-overload-changes](checking-overload-changes.md): Reading the last changes for overload, and their tests
 - [checking-relays](checking-relays.md): Checking what relays answer and keep
 - [checking-tickets-upgrade-and-tokens](checking-tickets-upgrade-and-tokens.md): Checking those, and the operators' pages, from outside

@@ -29,7 +29,7 @@ A search for each removed name found one use left: the client answered `getWitne
 The release runs three nodes until their logs are compacted, a relay, a following backup if it has one, and three personal servers, of which two are one member's devices.
 A public and a private group each have hundreds of posts, a file, revisions, a retraction, a hidden post, a reply, a reaction and a pin. The two devices have 81 queued edits. The script then takes the changelog's steps.
 
-All of this held from c46a7bf, 56c5a26, 981eb36, 1f6e2472 and 9996345b. The new program was c40430e2, for the first four before its last rebase. That is older than 129ae43b, which changed vouching.
+All of this held from c46a7bf, 56c5a26, 981eb36, 1f6e2472 and 9996345b. The new program was a debug build of 3badab6b, which has the released code. It had also held with c40430e2, for the first four before that commit's last rebase.
 
 - With no author online, each node and the relay give the same numbers, roots, posts and file.
 - The release's exports of both groups pass an audit with the same roots, and its export of a member's records is imported whole.
