@@ -69,7 +69,7 @@ The shared load and its judge were written for 9996345b, and we changed only tha
 | 930013 | Entry 3988 was acknowledged and fed, and is not in its epoch's log. Two checks say so. | The rig's copy of that log ends at 3987. The entry was saved under 0.1 s before the rig had killed the nodes, so the copy was probably made first. The disaster then took that log. |
 | | Old images did not halt the host within 30 s. | The host never resumed. None of about 1,000 edits was saved meanwhile, and all 302 reads were stale. |
 | | One server's seven edits have no verdict, and its `flush` fails. | The three that the judge prints are `unvouched`, or wait behind such an edit. That device was set up from a phrase, and the load never gives it again, as [the manual](../docs/disasters.md#devices-after-a-disaster) asks. Nobody waived the check. |
-| | 39 entries were not asked for. | The host itself made 38 retractions, each straight after its post, and revoked one invite. |
+| | 39 entries were not asked for. | The host itself made 38 retractions, each straight after its post, and revoked one invite. Those are [sequels](../docs/protocol/losses.md#sequels), which are newer than the judge. |
 | | 13 pages of pins differ. | We did not look at these. Earlier ones lacked a retracted post, which is intended. |
 
 **Four long histories were judged only in part.** Trying each rejection's reason takes minutes on histories of 340 to 690 MB. Three runs reached their time limit while being judged, and we stopped the fourth. `sampled.py` then judged them with every check, but tried the reason of only one rejection in 32.
