@@ -172,3 +172,21 @@ It suggests that fewer hand-offs between threads would gain more on these machin
 
 Since those four runs, feeds and relays' links have threads of their own, clients dial less beside a slow relay, and the hot group's backlog has its own window. Each was tried only on one machine, which holds half of the network.
 **With those, and the host that the workload allows, does every edit get its verdict, and is every retraction hidden and erased within 30 s?** The manual also needs the released code's figures. It takes the same 24 machines, once.
+
+### It is carried, and too slowly
+
+This is one run of `471503b9`, with seed 784201, in a build with frame pointers. No machine was swapped. It cost 19 core-hours. **Every edit got its verdict, every view settled, and the checker found every promise kept in 4.3 million entries.** It met 3 of 18 checks, and [the manual](../docs/performance.md#on-separate-machines) has its figures.
+
+| | `677864d1` | `471503b9` |
+|---|---|---|
+| Stolen from the three nodes, % | 4 to 30 | 5 to 9 |
+| Edits with no verdict at the end | 135,011 | 0 |
+| The typical; the slowest 1% of the hot group's edits visible, ms | 280; 2,466 | 167; 1,133 |
+| The slowest first views of a returning server, s | 36 | 27 |
+
+These machines were quieter, so we cannot say how much of the gain is the code's. A node still got about 2.2 of its four cores, and saved 16,000 to 31,000 edits a second in the storm.
+
+## The question for three networks
+
+One network has now kept its promises, though not its limits of time. **Do three networks on nine nodes keep them too, when a leader is killed and then a zone is cut off?** That takes 75 machines.
+Each network's clients begin on nine relays of their own, so that the answer is about the nodes. Steering is not part of this run.
