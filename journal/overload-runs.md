@@ -41,3 +41,16 @@ These are single runs of a release build, with all 32 cores.
 | `one-core-day` | 784006 | 2,599 | **2 of 15** | **Never** | **212** | **1,723,042** |
 
 `one-core-day` collapsed, and 331 retractions were hidden late. Its nodes lost at most 7% to the machine's host, so the rest of that steal fell on the relays and the load tool.
+
+## With feeds and clients on threads of their own
+
+This is `8b39e7e3` with [the clients' own line](bugs/retractions-stand-in-line-with-a-storm.md), shortly before that landed. These are single runs on 32 cores, whose host stole 2 to 10% from the nodes.
+
+| Workload | Seed | Stolen, s | Checks met | Hot group visible in the storm, ms at p99 | Drained, s | Slowest hiding; erasure, s |
+|---|---|---|---|---|---|---|
+| `half-on-two-cores` | 784031 | 236 | 12 of 18 | 254 | 58 | 0.18; 15 |
+| `half-on-two-cores` | 784034 | 202 | 10 of 18 | 260 | 64 | 0.19; 14 |
+| `worst-day` | 784032 | 196 | 11 of 16 | 238 | 97 | 0.31 |
+| `lost-zones` | 784033 | 128 | 4 of 5 | 1,556 | 50 | 0.49; 21 |
+
+Every edit got its verdict, and every promise held. In `lost-zones` the slowest live edit took 1.5 s in the hot group and 5.1 s elsewhere. With all 32 cores its erasures ended in time, so the late ones on 24 cores were probably the load tool's.

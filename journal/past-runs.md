@@ -247,3 +247,56 @@ These were three alternate runs each on 32 cores, with the seeds 782101 to 78210
 | Edits with no verdict at the end | 0 | 0, 0, 0 | 0, 0, 0 |
 | The nodes' CPU, s | | 1,053, 1,058, 1,045 | 730, 756, 740 |
 | Checks met | 16 | **9**, **9**, **9** | **11**, **11**, **11** |
+
+## The worst day at 16d8213c
+
+These were three alternate runs each on 32 cores, with the seeds 783201 to 783203. Each commit ran its own load tool.
+
+| | Limit | Release `9996345b` | Commit `16d8213c` |
+|---|---|---|---|
+| Time that the machine's host stole, in all, s | | 256, 4, 114 | 5, 186, 257 |
+| Hot group visible, before the storm | 125 | **133**, 93, 100 | 82, 102, 84 |
+| In the storm | 125 | **329**, **163**, **319** | **200**, **249**, **198** |
+| After the kill | 125 | **287**, **187**, **253** | **170**, **205**, **220** |
+| Hot group saved, in the storm | 80 | **295**, **151**, **307** | **109**, **198**, **116** |
+| After the kill | 80 | **260**, **145**, **211** | 79, **136**, **143** |
+| Its slowest edit saved | 500 | **1,629**, **932**, **1,094** | 393, **751**, 434 |
+| The storm drained, s | 60 | **126**, **107**, **121** | **84**, **99**, **104** |
+| Edits with no verdict at the end | 0 | 0, 0, 0 | 0, 0, 0 |
+| The nodes' CPU, s | | 1,124, 1,035, 1,087 | 732, 763, 782 |
+| Checks met | 16 | **6**, **9**, **7** | **12**, **9**, **10** |
+
+## Half of the network at b95553be
+
+These were three runs on 32 cores, with the seeds 782111 to 782113.
+
+| | Limit | Measured |
+|---|---|---|
+| Time that the machine's host stole from the nodes early in the storm, % | | 0, 3, 3 |
+| Hot group visible, before the storm | 125 | 75, 86, 78 |
+| In the storm's first 20 s | 125 | **217**, **303**, **238** |
+| After the kill | 125 | 119, **149**, **158** |
+| Hot group saved, in the storm's first 20 s | 80 | **266**, **368**, **281** |
+| Its slowest edit saved | 500 | **1,303**, **1,285**, **1,088** |
+| The storm drained, s | 60 | 51, **63**, **63** |
+| The slowest retraction hidden from a reader | 5,000 | 121, 175, 154 |
+| A newcomer's first view | 1,000 | 773, 980, 393 |
+| An idle server's bytes a second, at p90 | 3,000 | **15,286**, **14,967**, **15,098** |
+| Checks met | 18 | **13**, **11**, **11** |
+
+## The whole network before it was carried
+
+These had the seeds 783102 to 783104. [Its own page](whole-network.md#four-runs-and-none-carried-it) has the machines and the profiles.
+
+| | Limit | Commit `677864d1` | `4acf4cfd` | `4acf4cfd` |
+|---|---|---|---|---|
+| Cores of each of three nodes, and relays | | 4, 8 | 8, 8 | 8, 16 |
+| Time that their hosts stole from the nodes, % | | 4 to 30 | 7 to 29 | 12 to 34 |
+| Hot group visible, before the storm | 125 | **2,023** | **3,555** | **826** |
+| In the storm's first 20 s | 125 | **1,265** | **32,883** | **3,727** |
+| After the kill | 125 | **2,988** | **45,482** | **3,000** |
+| Its slowest edit saved, s | 0.5 | **7.6** | **Never** | **17** |
+| The slowest retraction hidden from a reader, s | 5 | **8** | **24** | **9** |
+| The slowest text of an everyday group erased, s | 30 | 28 | **95** | **31** |
+| Edits with no verdict 160 s after the storm began | 0 | **135,011** | **219,548** | **96** |
+| Checks met | 18 | **3** | **1** | **2** |
