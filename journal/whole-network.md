@@ -193,7 +193,7 @@ Each network's clients begin on nine relays of their own, so that the answer is 
 
 ### They do not
 
-This is one run of `471503b9`, with seed 784202. It cost 79 core-hours. **The host [collapsed](bugs/three-networks-collapse.md) five seconds into the storm, before either fault.** For a minute it saved under 900 edits a second, and it ended with 6.1 million unanswered. 733 retractions were not hidden within 30 s.
+This is one run of `471503b9`, with seed 784202. It cost 79 core-hours. **The host [collapsed](bugs/three-networks-collapse.md) five seconds into the storm, before either fault.** For 50 s it saved under 900 edits a second, and it ended with 6.1 million unanswered. 733 retractions were not hidden within 30 s.
 The checker found no lost or renumbered edit in 7.7 million entries. It did not check texts on disks. The nodes lost at most 10% to their hosts and the load tool kept up, so the machines are no excuse. We therefore did not try 1,000 machines.
 
 We lost the nodes' logs and profiles. They were over the limit of one fetch, and we gave the machines back without reading that answer. Their counts are in the report.
