@@ -199,3 +199,7 @@ The checker found no lost or renumbered edit in 7.7 million entries. It did not 
 We lost the nodes' logs and profiles. They were over the limit of one fetch, and we gave the machines back without reading that answer. Their counts are in the report.
 
 We had expected it to hold, since `lost-zones` had just kept every promise on nine nodes. That workload has only half of one network.
+
+## The question for a rule against that loop
+
+The counts suggest that relays start the collapse, by leaving nodes that are only late. A small patch has them stay while most nodes are late. **Does that alone end the collapse?** One machine cannot hold this load, so it takes the same 75 machines, once, with the same seed.
