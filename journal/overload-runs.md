@@ -54,3 +54,8 @@ This is `8b39e7e3` with [the clients' own line](bugs/retractions-stand-in-line-w
 | `lost-zones` | 784033 | 128 | 4 of 5 | 1,556 | 50 | 0.49; 21 |
 
 Every edit got its verdict, and every promise held. In `lost-zones` the slowest live edit took 1.5 s in the hot group and 5.1 s elsewhere. With all 32 cores its erasures ended in time, so the late ones on 24 cores were probably the load tool's.
+
+## At 0.3.0
+
+[The manual](../docs/performance.md) has three runs each of `worst-day` and `half-on-two-cores`, and one of `one-core-day`. That one had the seed of the collapse above, and kept every promise. It lost 90 s to steal where the collapse lost 2,599, so part of the gain may be the machine's.
+A cut copy of the old code also stalled with nothing stolen, and hid retractions after 26 s. `storm-never-ends`, `squeeze` and `lost-machines` were not run again.

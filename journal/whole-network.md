@@ -203,3 +203,21 @@ We had expected it to hold, since `lost-zones` had just kept every promise on ni
 ## The question for a rule against that loop
 
 The counts suggest that relays start the collapse, by leaving nodes that are only late. A small patch has them stay while most nodes are late. **Does that alone end the collapse?** One machine cannot hold this load, so it takes the same 75 machines, once, with the same seed.
+
+### It ends the standstill, and is not enough
+
+This is one run of `3badab6b` with [the patch](experiments/late-company), on new machines. It cost 93 core-hours. We restarted it twice in its first seconds of setting up: once for the patch's second form, and once to clear a filter that the stopped tool had left.
+
+| All three networks | Without | With |
+|---|---|---|
+| Stolen from the worst node, % | 10 | 25 |
+| Edits saved a second, in seconds 30 to 80 | 34 to 894 | 14,570 to 29,290 |
+| New guests; proofs shown, at nodes | 1.8; 5.4 million | 0.65; 0.59 million |
+| Retractions not hidden within 30 s | 733 | 29 |
+| Edits with no verdict at the end | 6.1 million | 4.9 million |
+| Hot groups visible before the storm, s at p99 | 1.3 to 126 | 7 to 22 |
+
+So the relays' moves were the standstill. But nine nodes then save no more than three did for one network, and the hot groups are seconds late before the storm begins. That is a second cause, which we have not found.
+In the storm a node's threads for reads took about 0.6 of a core, against 0.3 to 0.4 among three nodes. We would look first at calls that reach a node with no replica.
+
+**The patch is not in 0.3.0.** Both promises are still broken with it, it has had no fault tests, and it leaves writers with a frozen node for 21 s or more while the host is late.

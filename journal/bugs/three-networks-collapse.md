@@ -71,7 +71,7 @@ An earlier pair of runs, in which nodes, relays and clients all shared six cores
 
 ## What is left
 
-- The trial does not show that the patch saves `three-networks`. It adds no capacity, so the limits on delay would probably still be missed.
+- [At full size](../whole-network.md#it-ends-the-standstill-and-is-not-enough) the patch ends the standstill, but `three-networks` still breaks both promises.
 - It has one unit test, which was run only on the first form. No process test or fault test was run with it.
 - While the host is late, a node that freezes or has a hung disk keeps its guests for 21 s or longer. A relay that is over 0.3 s from most of its nodes may take the host to be always late.
 - Nodes read from each other by the same rules, and the patch leaves those alone.
