@@ -7,6 +7,7 @@
 mod invites;
 mod loss;
 mod orders;
+mod private;
 mod writing;
 
 use std::fs;

@@ -115,6 +115,7 @@ fn write_this_release() {
     }
     write_expected(out, &expected);
     super::loss::write(&out.join(super::loss::FOLDER));
+    super::private::write(&out.join(super::private::FOLDER));
 }
 
 pub(super) fn write_expected(out: &Path, expected: &impl Serialize) {
