@@ -9,7 +9,7 @@ use hearth_replica::NodeId;
 use parking_lot::Mutex;
 
 /// The format of data folders and backups. Whatever an earlier one holds is read as it is.
-pub(crate) const FORMAT: u32 = 8;
+pub(crate) const FORMAT: u32 = 9;
 /// A data folder has an empty file of this name and its format. A name cannot lose a bit unseen, as
 /// a file's content can.
 const MARK: &str = "format-";

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::Seq;
 
 /// The newest version of the rules. This module can decide under every earlier one too.
-pub const RULES_VERSION: u16 = 7;
+pub const RULES_VERSION: u16 = 8;
 
 /// What a run is decided under, beside the group's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -35,7 +35,7 @@ use crate::api::{self, Service};
 use crate::credentials::{self, Credentials};
 
 /// The version of the links. Nodes of different ones do not link.
-pub(super) const VERSION: u8 = 8;
+pub(super) const VERSION: u8 = 9;
 const GREETING: [u8; 7] = greeting(VERSION);
 /// In place of a lane: any node may open such a connection to any other, when it needs one.
 const READS: u8 = 2;

@@ -260,7 +260,7 @@ async fn a_folder_of_format_4_has_no_cache_to_sift_and_is_served_as_it_is() {
     } = Scene::new().await;
     (1..=3).for_each(|node| cluster.stop(node));
     for node in 1..=3 {
-        let [old, new] = ["format-4", "format-8"].map(|it| cluster.configs[&node].data.join(it));
+        let [old, new] = ["format-4", "format-9"].map(|it| cluster.configs[&node].data.join(it));
         fs::rename(&new, &old).unwrap();
         cluster.start_node(node);
         assert!(new.exists() && !old.exists());

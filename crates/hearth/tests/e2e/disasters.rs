@@ -129,7 +129,7 @@ fn a_backup_of_a_running_cluster_is_restored_and_nothing_retracted_returns() {
     fs::write(&other, "1".repeat(64)).unwrap();
     assert!(restore(&dev, &backup, &other).contains("another cluster's key"));
     assert!(restore(&dev, &other, &key).contains("not a backup"));
-    fs::write(&other, "hearth backup 9\n").unwrap();
+    fs::write(&other, "hearth backup 10\n").unwrap();
     assert!(restore(&dev, &other, &key).contains("a newer version"));
     fs::write(&other, &bytes[..bytes.len() - 1]).unwrap();
     assert!(restore(&dev, &other, &key).contains("cut short"));

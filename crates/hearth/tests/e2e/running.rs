@@ -134,7 +134,7 @@ fn a_data_folder_or_a_peer_of_a_newer_format_is_refused() {
     let mut dev = Dev::start();
     dev.kill("node-2");
     let data = dev.process("node-2").dir.join("data");
-    fs::rename(data.join("format-8"), data.join("format-9")).unwrap();
+    fs::rename(data.join("format-9"), data.join("format-10")).unwrap();
     let start = &dev.process("node-2").command;
     let refused = Command::new(&start[0]).args(&start[1..]).output().unwrap();
     let said = String::from_utf8(refused.stderr).unwrap();

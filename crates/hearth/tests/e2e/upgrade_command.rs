@@ -67,7 +67,7 @@ fn every_node_restarts_once_with_the_installed_program_and_no_write_is_lost() {
         for node in NODES {
             install_sound(&dev, node);
             if changes_format {
-                fs::rename(data(node).join("format-8"), data(node).join("format-7")).unwrap();
+                fs::rename(data(node).join("format-9"), data(node).join("format-8")).unwrap();
             }
         }
         dev.order("node-2", &["upgrade", "--check"]);
@@ -97,7 +97,7 @@ fn every_node_restarts_once_with_the_installed_program_and_no_write_is_lost() {
         assert_eq!(ran.code, 0, "{ran:?}");
         for node in NODES {
             assert_eq!(starts(&dev, node), 1);
-            assert!(dev.is_running(node) && data(node).join("format-8").exists());
+            assert!(dev.is_running(node) && data(node).join("format-9").exists());
         }
         let read = member.fresh(&["read", group, "--limit", "10000"]);
         let posts = read["posts"].as_array().unwrap().iter();

@@ -19,7 +19,7 @@ async fn pass_for_older(front: TcpListener, address: SocketAddr) {
             caller.read_exact(&mut greeting).await.ok()?;
             (greeting == *b"hearth\x02").then_some(())?;
             let mut node = TcpStream::connect(address).await.ok()?;
-            node.write_all(b"hearth\x08").await.ok()?;
+            node.write_all(b"hearth\x09").await.ok()?;
             copy_bidirectional(&mut caller, &mut node).await.ok()
         });
     }
@@ -62,7 +62,7 @@ fn it_leaves_its_folder_to_the_earlier_release_until_no_other_node_runs_that() {
     let group = &member.found_with(&[]);
     dev.stop("node-1");
     let data = dev.process("node-1").dir.join("data");
-    fs::rename(data.join("format-8"), data.join("format-2")).unwrap();
+    fs::rename(data.join("format-9"), data.join("format-2")).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let front = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let mut config = Config::load(&dev.config("node-1")).unwrap();
@@ -91,6 +91,6 @@ fn it_leaves_its_folder_to_the_earlier_release_until_no_other_node_runs_that() {
 
     dev.signal("node-2", Signal::KILL);
     dev.until_ready("node-1");
-    assert!(data.join("format-8").exists() && check().status.success());
+    assert!(data.join("format-9").exists() && check().status.success());
     member.post(group, "with the upgraded node");
 }

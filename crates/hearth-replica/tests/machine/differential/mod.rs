@@ -25,7 +25,7 @@ use self::writers::Writers;
 use crate::node::{Node, SHARD, TIGHT};
 use crate::snapshots::copy;
 
-const RELEASED_RULES: [u16; 5] = [1, 2, 4, 5, 6];
+const RELEASED_RULES: [u16; 6] = [1, 2, 4, 5, 6, 7];
 
 fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("SEEDS").map_or(usual, |it| it.parse().unwrap())

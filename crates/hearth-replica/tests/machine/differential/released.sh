@@ -9,7 +9,7 @@ work=$PWD/target/released-rules
 mkdir -p "$work"
 HISTORIES=$work cargo test --quiet --locked --workspace --test machine -- --ignored write_the_histories >&2
 
-for release in 1:c46a7bf 2:56c5a26 4:981eb36 5:1f6e2472 6:9996345b; do
+for release in 1:c46a7bf 2:56c5a26 4:981eb36 5:1f6e2472 6:9996345b 7:177a3317; do
   rules=${release%:*} tree=$work/${release#*:}
   core=$tree/crates/hearth-core
   example=$core/examples/replay

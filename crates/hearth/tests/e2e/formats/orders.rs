@@ -10,7 +10,7 @@ use crate::following::{Backup, until_caught_up};
 use crate::harness::{Cli, Dev, Fields, eventually};
 
 /// A backup of this format is not converted, so it has no way back.
-const PRESENT_FORMAT: &str = "format-8";
+const PRESENT_FORMAT: &str = "format-9";
 
 fn releases() -> impl Iterator<Item = (Dev, Expected)> {
     releases_with(".", "backup")
