@@ -27,6 +27,11 @@ impl Epoch {
         Some(*self.0.borrow()).filter(|&epoch| epoch > 0)
     }
 
+    /// The newest, where none stands for the first.
+    pub(crate) fn number(&self) -> u32 {
+        self.get().unwrap_or(1)
+    }
+
     pub(crate) fn hear(&self, epoch: u32) {
         self.0.send_if_modified(|known| {
             let is_new = epoch > 1.max(*known);
@@ -65,6 +70,11 @@ impl Epoch {
 }
 
 impl Lease {
+    /// The epoch that it is for, unless it is over.
+    pub(crate) fn epoch(&self) -> u32 {
+        1.max(*self.0.borrow())
+    }
+
     pub(crate) fn is_over(&self) -> bool {
         self.0.has_changed().unwrap_or(false)
     }

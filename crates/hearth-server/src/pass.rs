@@ -160,6 +160,15 @@ impl Passes {
         }
     }
 
+    /// Refuses what a replaced signing key has signed, as clients soon do.
+    pub(crate) fn check_serial(&self, serial: u32) -> Result<(), Problem> {
+        match self.warrant().is_some_and(|it| serial < it.serial) {
+            true => Err(ProblemCode::Unavailable
+                .because("a node still signs with a key that is replaced; try again soon")),
+            false => Ok(()),
+        }
+    }
+
     /// The keys of the revoked relays.
     pub(crate) fn revoked(&self) -> Vec<PublicKey> {
         self.with_revoked(|keys| keys.iter().copied().collect())

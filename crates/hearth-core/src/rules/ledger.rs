@@ -115,7 +115,7 @@ pub struct Author {
     /// Covers the creation time of every edit that they put a tombstone on.
     pub(super) barred: Spans,
     /// Whether they have revoked any key.
-    pub(super) has_revoked: bool,
+    pub has_revoked: bool,
     /// When they last posted in each channel that was in slow mode then.
     pub(super) paced: Vec<(ChannelNo, u64)>,
 }

@@ -182,6 +182,8 @@ messages! {
         Carried(Carried) = "#carried",
         /// Answers a `#watchRevoked`, whenever there are more.
         Revoked(RevokedDevices) = "#revoked",
+        /// To a relay, at the start of each follow: which of the group's bodies the operator has barred.
+        Barred(BarredBodies) = "#barred",
     }
 }
 
@@ -485,6 +487,15 @@ pub struct Ended {
 pub struct Unserved {
     /// The group.
     pub group: GroupId,
+}
+
+/// The operator's purges and suspension that a group's frames obey.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BarredBodies {
+    /// The group.
+    pub group: GroupId,
+    /// It is the same on all servers that know of the same.
+    pub digest: crate::Hash,
 }
 
 /// Edits that have been given their verdicts.

@@ -168,27 +168,27 @@ fn waits(awaits: Awaits, message: &str) -> Problem {
     }
 }
 
-/// Keeps a list of members from letting anyone in elsewhere whom a loss keeps out here.
+/// Keeps a list of members from letting anyone in elsewhere whom a bar or a loss keeps out here.
 pub(super) fn qualify_members(
     group: &GroupReader,
     whole_since: u32,
     (get, found): (&GetMembers, &mut Members),
     asker: &Asker,
 ) -> Result<(), Problem> {
-    if whole_since <= 1 {
+    let is_for_relay = matches!(asker, Asker::Operator);
+    if whole_since <= 1 && !is_for_relay {
         return Ok(());
     }
     let loss = Loss::of(group, whole_since)?;
-    if matches!(asker, Asker::Operator) {
+    if is_for_relay {
         (found.sealed, found.lost) = (loss.is_sealed(), loss.wary_since());
-        // A channel's roster cannot know whom its group has vouched for, so it must let nobody in.
-        if let Some((group, whole_since)) = loss.enclosing()? {
-            let loss = Loss::of(&group, whole_since)?;
-            found.sealed |= loss.is_sealed() || loss.wary_since().is_some();
+        let dids = Vec::from_iter(found.members.iter().map(|row| row.did));
+        for (row, unbarred) in (found.members.iter_mut()).zip(unbarred(group, &loss, &dids)?) {
+            (row.vouched, row.unbarred) = (loss.vouched(row.did)?, unbarred);
         }
-        for row in &mut found.members {
-            row.vouched = loss.vouched(row.did)?;
-        }
+    }
+    if whole_since <= 1 {
+        return Ok(());
     }
     // A personal server asks so before it gives a peer anything. To give no row would say that the key is revoked.
     let is_private = !loss.core().is_some_and(Core::is_public);
@@ -198,6 +198,21 @@ pub(super) fn qualify_members(
         }
         _ => Ok(()),
     }
+}
+
+/// For each of these members, whether [`judge`] reads nothing against them that a relay would not hear of.
+///
+/// A rejected revocation bars its key, and makes no entry. Only someone who is not a member can have one rejected.
+/// And the relay of a private channel's log does not follow its group, whose seal and vouches count after a loss.
+fn unbarred(group: &GroupReader, loss: &Loss, dids: &[Did]) -> Result<Vec<bool>, Problem> {
+    let own = group.have_revoked(dids).map_err(unreadable)?;
+    let enclosing = match loss.enclosing()? {
+        None => vec![false; dids.len()],
+        Some((group, ..=1)) => group.have_revoked(dids).map_err(unreadable)?,
+        Some(_) => vec![true; dids.len()],
+    };
+    let both = own.into_iter().zip(enclosing);
+    Ok(both.map(|(own, enclosing)| !own && !enclosing).collect())
 }
 
 /// Whether a group's devices need vouching while it is private.

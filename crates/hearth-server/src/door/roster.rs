@@ -4,9 +4,12 @@
 //!
 //! Safety: entries are noted from before the members are fetched, and of two rows the later `since` wins. So each
 //! row is as of the feed's head or later. A relay does not know which keys the group has barred. It therefore
-//! judges nobody who has revoked any key, and nobody in a sealed group. Within an epoch a device that is vouched
+//! judges only those of whom a node has said, since they last joined, that they have barred none. Any that a member bars
+//! later is an entry. It judges nobody in a sealed group. Within an epoch a device that is vouched
 //! for stays so, and one that the roster has missed goes to a node. A seal may show that nobody was trusted after
 //! all, so the members are fetched again after one.
+
+use std::collections::BTreeSet;
 
 use foldhash::{HashMap, HashSet};
 use hearth_core::page::SealStep;
@@ -19,7 +22,10 @@ use crate::node::RevokedList;
 
 #[derive(Default)]
 pub(crate) struct Roster {
-    members: HashMap<Did, MemberView>,
+    /// Each row, and the entry that it is as of.
+    members: HashMap<Did, (MemberView, Seq)>,
+    /// Those who have joined since a node last gave their row.
+    newcomers: BTreeSet<MemberNo>,
     /// Those whose roles or timeout may differ from their row's.
     changed: HashSet<MemberNo>,
     /// Those who have revoked a key in one of the noted entries.
@@ -42,6 +48,26 @@ impl Roster {
         self.fetched >= Some(self.sealed)
     }
 
+    /// Whether a node would tell no more of this member.
+    pub(crate) fn knows(&self, did: &Did) -> bool {
+        let row = self.members.get(did);
+        self.is_whole() && row.is_none_or(|(row, _)| !self.newcomers.contains(&row.number))
+    }
+
+    /// The first number and the count of each run of rows that must be fetched for the newcomers.
+    pub(crate) fn wanted(&self) -> Vec<(MemberNo, u32)> {
+        let mut runs = Vec::<(MemberNo, u32)>::new();
+        for &number in &self.newcomers {
+            match runs.last_mut() {
+                Some((first, count)) if number - *first < limits::CALL_ITEMS as u32 => {
+                    *count = number - *first + 1
+                }
+                _ => runs.push((number, 1)),
+            }
+        }
+        runs
+    }
+
     /// Every row has been [learnt](Self::learn), as of entry `seq` or later.
     pub(crate) fn finish(&mut self, seq: Seq) {
         self.fetched = self.fetched.max(Some(seq));
@@ -54,7 +80,10 @@ impl Roster {
             if found.lost.is_some() {
                 self.trust(row.did, row.vouched.take().as_deref());
             }
-            self.put(row);
+            let number = row.number;
+            if self.put(row, found.seq) {
+                self.newcomers.remove(&number);
+            }
         }
     }
 
@@ -71,10 +100,16 @@ impl Roster {
         }
     }
 
-    fn put(&mut self, row: MemberView) {
-        if (self.members.get(&row.did)).is_none_or(|old| old.since < row.since) {
-            self.members.insert(row.did, row);
+    /// Takes a row as of entry `seq` unless it has a later one, and says whether it did.
+    fn put(&mut self, row: MemberView, seq: Seq) -> bool {
+        let old = self.members.get(&row.did);
+        let is_news = old.is_none_or(|(old, _)| {
+            old.since < row.since || old.since == row.since && self.newcomers.contains(&row.number)
+        });
+        if is_news {
+            self.members.insert(row.did, (row, seq));
         }
+        is_news
     }
 
     /// Takes an entry before the feed's head reaches it.
@@ -89,7 +124,7 @@ impl Roster {
             } => {
                 // A timeout outlasts leaving.
                 self.changed.extend(from.map(|_| member));
-                self.put(MemberView {
+                let row = MemberView {
                     number: member,
                     did,
                     standing: to,
@@ -97,7 +132,11 @@ impl Roster {
                     roles: Vec::new(),
                     timeout_until: None,
                     vouched: None,
-                });
+                    unbarred: false,
+                };
+                if self.put(row, entry.seq) && to == Standing::Active {
+                    self.newcomers.insert(member);
+                }
             }
             Effect::AssignRole { member, .. }
             | Effect::Timeout { member, .. }
@@ -132,8 +171,9 @@ impl Roster {
         revoked: &RevokedList,
     ) -> Option<Admitted> {
         let (did, seal) = (&pass.author, exclusions.seal());
-        let row = self.members.get(did)?;
-        let can_judge = seal.is_none() && !self.revokers.contains(did) && !revoked.has_any_of(did);
+        let (row, _) = self.members.get(did)?;
+        let is_unbarred = row.unbarred && !self.revokers.contains(did) && !revoked.has_any_of(did);
+        let can_judge = seal.is_none() && is_unbarred;
         (self.is_whole() && can_judge && row.standing == Standing::Active).then_some(())?;
         let vouched = self
             .vouched
@@ -146,8 +186,41 @@ impl Roster {
             .ok()
     }
 
-    /// A member's row, if all of it is known.
-    pub(crate) fn row(&self, did: &Did) -> Option<&MemberView> {
-        (self.members.get(did)).filter(|row| !self.changed.contains(&row.number))
+    /// A member's row as of entry `seq`, as a node would show it to them, if all of that is known.
+    pub(crate) fn row(&self, did: &Did, seq: Seq) -> Option<MemberView> {
+        let (row, as_of) = self.members.get(did)?;
+        (*as_of <= seq && !self.changed.contains(&row.number)).then(|| MemberView {
+            unbarred: false,
+            ..row.clone()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The node is at entry 9, and the feed has yet to bring the entry that gave the role.
+    #[test]
+    fn a_row_is_not_passed_off_as_of_an_earlier_entry() {
+        let (mut roster, did) = (Roster::default(), Did::of(&PublicKey([1; 32])));
+        let row = MemberView {
+            number: 1,
+            did,
+            standing: Standing::Active,
+            since: 3,
+            roles: vec![1],
+            timeout_until: None,
+            vouched: None,
+            unbarred: false,
+        };
+        roster.learn(Members {
+            seq: 9,
+            stale: false,
+            members: vec![row.clone()],
+            sealed: false,
+            lost: None,
+        });
+        assert_eq!([8, 9].map(|seq| roster.row(&did, seq)), [None, Some(row)]);
     }
 }

@@ -53,6 +53,7 @@ pub(crate) async fn catch_up(
     ask: CatchUp,
 ) -> Result<Option<Cleared<Frame>>, Problem> {
     let frame = upstream.link(Lane::Behind).await?.catch_up(ask).await?;
+    (frame.iter()).try_for_each(|it| upstream.check_serial(it.header.serial()))?;
     Ok(frame.map(Cleared))
 }
 

@@ -3,7 +3,6 @@
 //! A frame is cleared once, and then shared by readers for up to half a minute, and on relays for ten. So
 //! whoever keeps one hears of each later entry, and takes out what that entry withdraws.
 
-use hearth_core::page::SealStep;
 use hearth_core::{Did, EditId, Effect, Entry};
 
 /// The bodies that may no longer be sent after some entry.
@@ -13,14 +12,14 @@ pub(crate) enum Withdrawal {
     Post(EditId),
     /// Those of all one member's posts.
     Owner(Did),
-    /// All of them, since the group is sealed again.
+    /// All of them, since the group's seal has changed, and only a door can tell what that withholds now.
     All,
 }
 
 impl Withdrawal {
     pub(crate) fn by(entry: &Entry) -> Option<Self> {
         let owner = || entry.hides_all().copied().map(Self::Owner);
-        let all = matches!(entry.seal_step(), Some(SealStep::Waits { .. })).then_some(Self::All);
+        let all = entry.moves_seal().then_some(Self::All);
         let replaced = match entry.effect {
             Effect::Revise(revised) => Some(revised.post),
             _ => None,

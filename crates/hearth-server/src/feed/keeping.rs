@@ -4,7 +4,8 @@
 //! quiet group, so that a client who returns costs the nodes nothing.
 //!
 //! Safety: a text must be gone within 30 seconds of its retraction or purge. A feed that is confirmed has heard of
-//! every retraction but the last 25 seconds'. A purge is no entry: it ends the subscriptions that are open at a node.
+//! every retraction but the last 25 seconds'. A purge is no entry: it closes the feeds at the nodes, and then
+//! each relay's, which is told so or else finds that its next subscription begins with another digest of the purges.
 //! So a text is kept past 30 seconds only while the feed is confirmed, and still has the subscription to a node that
 //! it had when the text came. A fetched text comes another way, so it may have left just before a purge that the
 //! subscription began too late to hear of. Its subscription must therefore be 30 seconds older still.
@@ -26,6 +27,8 @@ pub(super) const QUIET_BYTES: usize = 8 << 20;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Keeping {
     pub(super) is_relay: bool,
+    /// The serial of the signing key in use. Clients soon refuse the frames of an earlier one.
+    pub(super) serial: u32,
     /// Whether any of its readers rests. Their polls may be late.
     pub(super) has_resters: bool,
     /// When its present subscription to a node began, if it is a relay's and is confirmed.
@@ -70,6 +73,7 @@ mod tests {
         let since = Instant::now();
         let keeping = Keeping {
             is_relay: true,
+            serial: 0,
             has_resters: false,
             unbroken_since: Some(since),
         };

@@ -164,6 +164,8 @@ pub(super) fn size_bytes_of(frame: &Frame) -> usize {
 pub(super) struct SharedFrame {
     /// The last number covered.
     pub(super) last: Seq,
+    /// The serial of the key that signed it.
+    pub(super) serial: u32,
     /// When it entered the buffer.
     pub(super) made: Instant,
     /// About the size of its longest message.
@@ -197,6 +199,7 @@ impl SharedFrame {
     pub(super) fn new(frame: Cleared<Frame>, cast: Option<Cast>, last: Seq, made: Instant) -> Self {
         Self {
             last,
+            serial: frame.header.serial(),
             made,
             size_bytes: size_bytes_of(&frame),
             forms: Mutex::new(Forms {

@@ -59,7 +59,8 @@ impl Carrier {
 
     /// Whether nothing speaks against it, for `group` or in general.
     pub(crate) fn is_fit(&self, group: Option<&GroupId>) -> bool {
-        let is_sound = self.link.is_open() && !self.upstream.is_shunned();
+        let is_sound =
+            self.link.is_open() && !self.link.is_outdated() && !self.upstream.is_shunned();
         let excuses = self.upstream.vigil.excuses.lock();
         is_sound && !excuses.is_cut_off() && !group.is_some_and(|it| excuses.is_recent(it))
     }

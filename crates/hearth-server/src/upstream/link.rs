@@ -1,4 +1,8 @@
 //! One vouched connection to an upstream, shared by many feeds, calls or guests.
+//!
+//! Safety: a server ends its connections when it enters a new epoch, so all that comes on one is of the epoch in its
+//! greeting. Once this server knows of a later one, the link is *outdated*, and gives no answer and no frame. It can still
+//! be shown proofs, by which a host that was put back from images notices its loss.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,8 +31,9 @@ use tokio_websockets::Message;
 use super::gathering::{Gathering, Haste};
 use super::vigil::{BEAT, Vigil};
 use super::{Lane, guest};
+use crate::epoch::Epoch;
 use crate::node::RevokedList;
-use crate::pass::Asker;
+use crate::pass::{Asker, Passes};
 use crate::upstream::Confirmed;
 
 /// Messages that wait to be written.
@@ -60,6 +65,8 @@ pub(crate) struct Link {
     /// The node at its other end, unless that is a relay.
     pub(super) node: Option<u16>,
     hello: Hello,
+    /// The newest that this server knows of.
+    epoch: Epoch,
     pub(super) opened: Instant,
     pub(super) guests_room: Arc<Semaphore>,
     /// Whether guests that need an answer should seek it elsewhere.
@@ -93,15 +100,16 @@ struct Waiting {
 }
 
 impl Link {
-    /// Takes over `socket`, vouches with `operator`, and keeps `revoked` as full as the server's list.
+    /// Takes over `socket`, vouches for this server, and keeps its list of revoked devices as full as the server's list.
     #[expect(clippy::expect_used, reason = "it does not depend on any input")]
     pub(super) fn start(
         socket: WebSocket,
-        operator: Pass,
+        passes: &Passes,
         (hello, lane): (Hello, Lane),
         vigil: Arc<Vigil>,
-        revoked: Arc<RevokedList>,
     ) -> Arc<Self> {
+        let operator = passes.answer(hello.challenge.clone());
+        let revoked = passes.revoked_devices.clone();
         let (outgoing, queue) = mpsc::channel(QUEUED_MESSAGES);
         let vouch = ClientMessage::Vouch(operator.clone().into());
         let digest = revoked.digest();
@@ -126,6 +134,7 @@ impl Link {
             ear,
             node: hello.node,
             hello,
+            epoch: passes.epoch.clone(),
             opened: Instant::now(),
             guests_room: Arc::new(Semaphore::new(guest::QUEUED_BYTES)),
             is_avoided: AtomicBool::new(false),
@@ -144,9 +153,14 @@ impl Link {
         !self.outgoing.is_closed()
     }
 
-    /// Whether the server has given an excuse since this was last asked.
+    /// Whether its server is in an earlier epoch than this one.
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.hello.epoch.unwrap_or(1) < self.epoch.number()
+    }
+
+    /// Whether it is outdated, or the server has given an excuse since this was last asked.
     pub(super) fn take_excuse(&self) -> bool {
-        std::mem::take(&mut self.waiting.lock().has_excuse)
+        std::mem::take(&mut self.waiting.lock().has_excuse) || self.is_outdated()
     }
 
     /// Ends its subscriptions, so that their pumps take the link that has replaced it.
@@ -252,7 +266,7 @@ impl Link {
     /// A link that is still open has answered its pings.
     fn unanswered(&self) -> Problem {
         let message = "the server that holds this group is busy; try again in a while";
-        match self.is_open() {
+        match self.is_open() && !self.is_outdated() {
             true => Problem::busy(message, UNANSWERED_PAUSE_MS),
             false => lost(),
         }
@@ -410,6 +424,9 @@ impl Link {
 
     /// Follows all of `group`, with bodies.
     pub(crate) fn follow(&self, group: GroupId, after: Seq) -> Result<Subscription<'_>, Problem> {
+        if self.is_outdated() {
+            return Err(lost());
+        }
         let (sender, messages) = mpsc::channel(SUBSCRIPTION_MESSAGES);
         let mut waiting = self.waiting.lock();
         self.send(ClientMessage::Follow(Follow {
@@ -456,15 +473,17 @@ impl Link {
         question: impl FnOnce(u64) -> ClientMessage,
         wait: Option<Duration>,
     ) -> Option<ServerMessage> {
+        (!self.is_outdated()).then_some(())?;
         let token = self.next_token.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
         self.waiting.lock().answers.insert(token, sender);
         let _asked = Asked(self, token);
         self.send(question(token)).ok()?;
-        match wait {
-            Some(wait) => self.ear.within(wait, answer).await.ok()?.ok(),
-            None => answer.await.ok(),
-        }
+        let answer = match wait {
+            Some(wait) => self.ear.within(wait, answer).await.ok()?,
+            None => answer.await,
+        };
+        answer.ok().filter(|_| !self.is_outdated())
     }
 }
 
@@ -736,6 +755,7 @@ async fn deliver(
             vigil.shun(SLOW);
             return Ok(());
         }
+        ServerMessage::Barred(barred) => barred.group,
         ServerMessage::Checkpoint(signed) => signed.unverified()?.group,
         ServerMessage::Ended(ended) => {
             waiting.lock().listed.remove(&ended.group);

@@ -194,6 +194,11 @@ impl Upstream {
         }
     }
 
+    /// Refuses what a key has signed that this server knows to be replaced.
+    pub(crate) fn check_serial(&self, serial: u32) -> Result<(), Problem> {
+        self.passes.check_serial(serial)
+    }
+
     /// Whether the last attempt to connect worked.
     pub(crate) fn has_greeted(&self) -> bool {
         self.greeted.lock().is_some()
@@ -277,9 +282,7 @@ impl Upstream {
     }
 
     fn start_link(&self, socket: WebSocket, hello: Hello, lane: Lane) -> Arc<Link> {
-        let operator = self.passes.answer(hello.challenge.clone());
-        let (vigil, revoked) = (self.vigil.clone(), self.passes.revoked_devices.clone());
-        Link::start(socket, operator, (hello, lane), vigil, revoked)
+        Link::start(socket, &self.passes, (hello, lane), self.vigil.clone())
     }
 
     /// The address may stand for several servers. So if the one that was reached cannot serve

@@ -42,6 +42,7 @@ mod moves;
 mod naming;
 mod neighbours;
 mod offers;
+mod outdated;
 mod overload;
 mod own_posts;
 mod polls;

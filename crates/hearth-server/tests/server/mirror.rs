@@ -168,7 +168,7 @@ impl Mirrored {
 }
 
 /// A relay sends away the clients that it has greeted before it heard of a later epoch than the first.
-async fn until_in_epoch_of(relay: &Relay, client: &Client) {
+pub(crate) async fn until_in_epoch_of(relay: &Relay, client: &Client) {
     eventually("the relay has heard of the epoch", async || {
         (connect(relay.address()).await.hello.epoch >= client.hello.epoch).then_some(())
     })

@@ -188,6 +188,7 @@ impl Reader {
             }
             ServerMessage::Head(head) => self.heads.push(head),
             ServerMessage::Ended(ended) => self.ended = Some(ended.problem),
+            ServerMessage::Barred(_) => {}
             // On a busy machine, one node may be slower than the others.
             ServerMessage::Slow(_) => {}
             // The poll may have met an election.

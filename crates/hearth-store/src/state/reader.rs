@@ -174,6 +174,15 @@ impl GroupReader {
         self.is_barred(did, Barred::Key(key))
     }
 
+    /// Whether each of these may have revoked some key in this group, be that by an edit that was rejected.
+    pub fn have_revoked(&self, dids: &[Did]) -> Result<Vec<bool>, Error> {
+        let held = |group: Seen, did: &_| group.has_revoked(did);
+        let load = |stored: Option<&Stored>, did: &_| {
+            stored.map_or(Ok(false), |it| Ok(it.author(did)?.author.has_revoked))
+        };
+        Ok(self.rows(dids, held, load)?.1)
+    }
+
     /// Whether `did` has set this bar in this group.
     pub fn is_barred(&self, did: &Did, barred: Barred) -> Result<bool, Error> {
         let held = |group: Seen| group.has_tombstone(&(*did, barred));

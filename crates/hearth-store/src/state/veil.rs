@@ -154,6 +154,11 @@ impl<'a> Seen<'a> {
         kept.or_else(|| Some(self.group.authors.peek(did)?.row.author.member))
     }
 
+    /// It counts hidden commands too.
+    pub(super) fn has_revoked(self, did: &Did) -> Option<bool> {
+        Some(self.group.authors.peek(did)?.row.author.has_revoked)
+    }
+
     pub(super) fn has_tombstone(self, key: &(Did, Barred)) -> bool {
         let kept = self.kept(|it| it.tombstones.get(key).copied());
         kept.unwrap_or_else(|| self.group.tombstones.peek(key).is_some())

@@ -9,10 +9,11 @@ use std::time::Duration;
 use hearth_client::count;
 use hearth_core::wire::call::{GetMembers, Method};
 use hearth_core::wire::{Pass, Problem};
-use hearth_core::{Seq, limits};
+use hearth_core::{Did, MemberNo, Seq, limits};
+use tokio::time::timeout;
 
 use crate::door::{Admitted, access};
-use crate::feed::{Feed, State};
+use crate::feed::{Feed, REACH_WAIT, State};
 use crate::pass::Asker;
 use crate::read::{Caller, Reads};
 use crate::turns::Line;
@@ -81,7 +82,7 @@ impl Feed {
         caller.check_challenge(pass).ok()?;
         self.catch_up_with_host(&caller.reads, hurried).await?;
         caller.verify(pass).ok()?;
-        self.learn_members(&caller.reads).await?;
+        self.learn_members(&caller.reads, &pass.author).await?;
         let admitted = self.admit_member(caller, pass)?;
         caller.note_admitted(self.group, pass.key);
         Some(admitted)
@@ -99,9 +100,9 @@ impl Feed {
         (roster.admit(open.buffer.exclusions(), pass, revoked)).filter(|_| is_sound)
     }
 
-    /// Waits until the roster is whole, unless a try to fetch it fails.
-    async fn learn_members(self: &Arc<Self>, reads: &Arc<Reads>) -> Option<()> {
-        if self.mirror.roster.read().is_whole() {
+    /// Waits until the roster knows all that it can of a member, unless a try to fetch that fails.
+    async fn learn_members(self: &Arc<Self>, reads: &Arc<Reads>, did: &Did) -> Option<()> {
+        if self.mirror.roster.read().knows(did) {
             return Some(());
         }
         let (feed, reads) = (self.clone(), reads.clone());
@@ -112,33 +113,51 @@ impl Feed {
         self.mirror.fetches.join(round).await
     }
 
+    /// Fetches every row, or else those of the newcomers.
     async fn fetch_members(&self, reads: &Reads) -> Result<(), Problem> {
-        if self.mirror.roster.read().is_whole() {
-            return Ok(());
-        }
-        let mut oldest = Seq::MAX;
-        for from in (0..).step_by(limits::CALL_ITEMS) {
-            let get = GetMembers {
-                group: self.group,
-                did: None,
-                key: None,
-                from,
-                limit: Some(limits::CALL_ITEMS as u32),
-            };
-            let reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Feeds);
-            let found = GetMembers::output(reply.await?.into_inner())?;
-            // A group whose seal has yet to begin shows nothing else of its loss.
-            if found.stale || found.sealed {
-                return Err(access::unconfirmed());
+        let (roster, mut newest) = (&self.mirror.roster, 0);
+        if !roster.read().is_whole() {
+            let (mut oldest, limit) = (Seq::MAX, limits::CALL_ITEMS);
+            for from in (0..).step_by(limit) {
+                let (seq, count) = self.fetch_rows(reads, from, limit as u32).await?;
+                (oldest, newest) = (oldest.min(seq), newest.max(seq));
+                if count < limit {
+                    break;
+                }
             }
-            oldest = oldest.min(found.seq);
-            let is_last = found.members.len() < limits::CALL_ITEMS;
-            self.mirror.roster.write().learn(found);
-            if is_last {
-                break;
-            }
+            roster.write().finish(oldest);
         }
-        self.mirror.roster.write().finish(oldest);
+        let wanted = roster.read().wanted();
+        for (from, limit) in wanted {
+            newest = newest.max(self.fetch_rows(reads, from, limit).await?.0);
+        }
+        // Until then a node must answer each member who asks for their own row.
+        timeout(REACH_WAIT, self.reach(newest)).await.ok();
         Ok(())
+    }
+
+    /// Gives the entry that the rows are as of, and how many there were.
+    async fn fetch_rows(
+        &self,
+        reads: &Reads,
+        from: MemberNo,
+        limit: u32,
+    ) -> Result<(Seq, usize), Problem> {
+        let get = GetMembers {
+            group: self.group,
+            did: None,
+            key: None,
+            from,
+            limit: Some(limit),
+        };
+        let reply = (reads.source).call(get.into_call(), &Asker::Operator, Line::Feeds);
+        let found = GetMembers::output(reply.await?.into_inner())?;
+        // A group whose seal has yet to begin shows nothing else of its loss.
+        if found.stale || found.sealed {
+            return Err(access::unconfirmed());
+        }
+        let outcome = (found.seq, found.members.len());
+        self.mirror.roster.write().learn(found);
+        Ok(outcome)
     }
 }

@@ -56,8 +56,7 @@ impl Feed {
     ) -> Option<Cleared<Reply>> {
         let hurried = hurried_if(is_watched);
         let admitted = self.let_member_in(caller, pass, hurried).await?;
-        let row = self.mirror.roster.read().row(&pass.author)?.clone();
-        (row.since <= admitted.until()).then_some(())?;
+        let row = (self.mirror.roster.read()).row(&pass.author, admitted.until())?;
         count!("mirrored.inquiries");
         let reply = Members {
             sealed: false,
@@ -121,7 +120,7 @@ impl Feed {
             frame.header.unverified().ok()?,
             self.admit_again(caller, pass)?,
         );
-        (self.epoch.get() == Some(&header.epoch)).then_some(())?;
+        self.is_of(header.epoch).then_some(())?;
         admitted.check(header.last).ok()?;
         count!("mirrored.entries");
         let reply = Log {

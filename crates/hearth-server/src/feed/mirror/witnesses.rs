@@ -83,7 +83,7 @@ impl Feed {
         let reply = Witnessed {
             seq: admitted.until(),
             stale: false,
-            epoch: *self.epoch.get()?,
+            epoch: self.epoch,
             answered,
             runs,
         };
@@ -102,7 +102,7 @@ impl Feed {
             let reply = reads.source.call(call, &Asker::Operator, Line::Feeds).await;
             let found = GetWitnessed::output(reply?.into_inner())?;
             let is_reached = self.reach_soon(found.seq).await;
-            let is_sound = is_reached && !found.stale && self.epoch.get() == Some(&found.epoch);
+            let is_sound = is_reached && !found.stale && self.is_of(found.epoch);
             let parts = left.split_at_checked(found.answered as usize);
             let (answered, rest) = (parts.filter(|_| is_sound)).ok_or_else(access::unconfirmed)?;
             (round.answered, left) = (*answered.last().ok_or_else(access::unconfirmed)?, rest);
