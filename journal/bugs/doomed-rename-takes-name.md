@@ -8,3 +8,4 @@
 - **A regression,** found by a model testing this fix (`saved-rename-left-out`). The check also left out a rename that was saved already, if a view that was behind still gave the name to another. Later posts went to that one.
   A saved edit now takes the name from it: `only_a_saved_rename_takes_a_name_that_the_view_gives_to_another`.
 - **Cost.** If someone else has freed the name unseen, edits that are written while the rename is pending go to what has the name in the member's view.
+  That [leaked a private post](pending-name-means-another-channel.md), so such a name is now refused.

@@ -1,5 +1,8 @@
 //! Putting the server's parts together. Each is given only the parts that it uses.
 
+#[cfg(test)]
+mod private_logs;
+
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;

@@ -227,6 +227,7 @@ impl Link {
                 self.files.forget(group);
                 self.client().view(group)?;
                 self.review_channels(group, None);
+                self.note_names(group, None);
                 self.note_closings(group, None);
                 self.heed_seal(group);
                 self.returns.stir(group, None);

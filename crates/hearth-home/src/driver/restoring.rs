@@ -30,6 +30,7 @@ pub(crate) async fn restore(link: &mut Link, db: &Database, members: &Roster) ->
     }
     for group in link.group_ids() {
         link.follow(group, db.read(move |db| views::load(db, group)).await?);
+        link.note_names(group, None);
         link.bound_memory();
     }
     // No retraction would ever reach a view that nothing follows.

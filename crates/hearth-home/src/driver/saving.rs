@@ -333,6 +333,9 @@ impl Batch {
                 Note::LastName(group, member, name) => {
                     groups::put_last_name(db, *group, member, name)?;
                 }
+                Note::SeenNames(group, names, applied_after) => {
+                    crate::store::seen_names::put(db, *group, names, *applied_after)?;
+                }
                 Note::Reshown(group, post) => uploads::renew(db, *group, *post)?,
                 Note::Revised(edit, post) => uploads::take_over(db, *edit, *post)?,
                 Note::ViewLost(group) => views::erase(db, *group)?,

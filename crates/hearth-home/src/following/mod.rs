@@ -72,11 +72,24 @@ impl Link {
         room: Option<&rooms::Room>,
     ) -> bool {
         room.is_none_or(|room| {
-            let is_free = |it: GroupId| room.free.contains(&self.group_around(it));
-            let counts = |it: &&GroupId| self.follows(**it, member) && !is_free(**it);
-            is_free(group)
+            let is_free = |it: &GroupId| room.free.iter().any(|free| free.contains_log(it));
+            // A private log has a view only for its readers, and for a visit that may yet fail.
+            let has_view = |log: &GroupId, seat: &Seat| match log.is_channel() {
+                true => seat.seems_inside() || !seat.kept,
+                false => !seat.is_forgotten(),
+            };
+            let counts = |(log, followed): &(&GroupId, &Followed)| {
+                log.is_channel() == group.is_channel()
+                    && (followed.seats.get(member)).is_some_and(|it| has_view(log, it))
+                    && !is_free(log)
+            };
+            let most = match group.is_channel() {
+                true => room.most_private_views(),
+                false => room.most_views(),
+            };
+            is_free(&group)
                 || self.follows(group, member)
-                || self.groups.keys().filter(counts).count() < room.most_views()
+                || self.groups.iter().filter(counts).count() < most
         })
     }
 

@@ -4,6 +4,7 @@ use hearth_client::{Applied, View};
 use hearth_core::{Did, Effect, GroupId, MemberNo};
 
 use crate::link::{Link, Note};
+use crate::store::seen_names::SeenName;
 
 impl Link {
     /// The group whose private channel has this log, if that is followed. Any other is its own.
@@ -44,8 +45,30 @@ impl Link {
         }
     }
 
+    /// Remembers the names in a group's view, which has just applied these entries or else has jumped.
+    pub(crate) fn note_names(&mut self, group: GroupId, entries: Option<&[Applied]>) {
+        let names = |it: &Applied| {
+            matches!(
+                it.entry.effect,
+                Effect::Channel { .. } | Effect::Role { .. }
+            )
+        };
+        let Some(view) = self.connection.peek().view(group) else {
+            return;
+        };
+        let first = entries.map(|all| all.iter().find(|it| names(it)));
+        if let (Some(core), Some(epoch)) = (view.core(), view.epoch())
+            && !(group.is_channel() || matches!(first, Some(None)))
+            && let names @ [_, ..] = &SeenName::all_in(core, epoch)[..]
+        {
+            let after = first.flatten().map_or(view.seq(), |it| it.entry.seq - 1);
+            self.note(Note::SeenNames(group, names.into(), after));
+        }
+    }
+
     /// Reviews them for whomever these entries may have let in.
     pub(crate) fn review_channels_after(&mut self, group: GroupId, entries: &[Applied]) {
+        self.note_names(group, Some(entries));
         for Applied { entry, .. } in entries {
             match entry.effect {
                 Effect::AssignRole {

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::EditId;
+use hearth_core::rules::Exclusion;
+use hearth_core::{Action, EditId};
 
 use super::Pair;
 
@@ -18,6 +19,23 @@ pub(crate) struct Guarding {
     pub(crate) unnamed: BTreeSet<(Pair, EditId)>,
     /// Those that an export has without a verdict. Its texts may come in a later request.
     pub(crate) imported: BTreeSet<EditId>,
+    /// The [premises](is_premise) that are pending or lost.
+    pub(crate) premises: BTreeMap<EditId, (Pair, Action)>,
+}
+
+/// Whether a later write may count on this edit: for who reads it, or for what a name means.
+pub(crate) fn is_premise(action: &Action) -> bool {
+    Exclusion::of(action).is_some()
+        || matches!(
+            action,
+            Action::AssignRole { on: false, .. }
+                | Action::CreateChannel { .. }
+                | Action::CreatePrivateChannel { .. }
+                | Action::RenameChannel { .. }
+                | Action::CloseChannel { .. }
+                | Action::CreateRole { .. }
+                | Action::ChangeRole { .. }
+        )
 }
 
 impl Guarding {

@@ -33,6 +33,7 @@ use self::errands::Errands;
 pub(crate) use self::files::{Download, Files, Parts};
 pub(crate) use self::followed::{Followed, OwnerNo, VIEW_BODY_BYTES};
 use self::guarding::Guarding;
+pub(crate) use self::guarding::is_premise;
 pub(crate) use self::news::News;
 pub(crate) use self::notes::Note;
 pub(crate) use self::returns::Returns;

@@ -2,6 +2,7 @@
 
 use crate::store::edits::Fate;
 use crate::store::groups::Membership;
+use crate::store::seen_names::SeenName;
 use crate::store::settings::Host;
 use crate::store::sweeps::Swept;
 use hearth_client::peer::Parcel;
@@ -60,6 +61,8 @@ pub(crate) enum Note {
     LastChannels(GroupId, Did, Vec<Channel>),
     /// A member has seen that a group has this name.
     LastName(GroupId, Did, String),
+    /// A view shows these names, and has just applied the entries after this one.
+    SeenNames(GroupId, Vec<SeenName>, Seq),
     /// A post is no longer hidden, and the host's caches may lack its bodies.
     Reshown(GroupId, EditId),
     /// A member's edit has revised this post, and the caches have dropped its files.

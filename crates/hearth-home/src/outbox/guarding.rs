@@ -11,7 +11,7 @@ use hearth_core::rules::Exclusion;
 use hearth_core::{Answer, Did, EditId, GroupId, Verdict, Wait};
 
 use crate::link::Pair;
-use crate::link::{Link, Note};
+use crate::link::{Link, Note, is_premise};
 use crate::store::edits::{Fate, NOT_SENT_WITH_POST, Stored};
 
 impl Link {
@@ -23,12 +23,18 @@ impl Link {
         if Exclusion::of(&stored.edit.action).is_some() && stored.seq().is_none() && !is_own() {
             of.unnamed.insert(((group, author), id));
         }
+        let is_open = stored.fate == Fate::Pending || stored.is_stranded();
+        if is_open && is_premise(&stored.edit.action) {
+            (of.premises).insert(id, ((group, author), stored.edit.action.clone()));
+        } else {
+            of.premises.remove(&id);
+        }
         match stored.fate {
             Fate::Decided(verdict) if stored.fails_by(verdict) => {
                 of.failed.insert(((group, author), id));
             }
             _ if stored.is_stopped() => drop(of.stopped.insert(id)),
-            _ if stored.fate == Fate::Pending || stored.is_stranded() => {
+            _ if is_open => {
                 if Exclusion::of(&stored.edit.action).is_some() {
                     of.pending.insert(id, stored.edit.first_sending().is_some());
                 }
@@ -41,6 +47,7 @@ impl Link {
     /// Takes note of a verdict.
     pub(crate) fn note_verdict(&mut self, (group, author): Pair, id: EditId, verdict: Verdict) {
         self.guarding.stopped.remove(&id);
+        self.guarding.premises.remove(&id);
         match (verdict, self.guarding.pending.remove(&id)) {
             (Verdict::Rejected(why), Some(is_resend)) if Exclusion::fails_by(why, is_resend) => {
                 self.guarding.failed.insert(((group, author), id));

@@ -170,6 +170,7 @@ impl Link {
 
     pub(crate) fn forget_sending(&mut self, group: GroupId, id: EditId) {
         self.errands.unanswered.remove(&id);
+        self.guarding.premises.remove(&id);
         self.retries.remove(&id);
         self.waits.end(Instant::now(), group, id);
         self.moves.remove(&id);

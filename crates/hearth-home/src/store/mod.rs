@@ -40,6 +40,7 @@ pub(crate) mod returning;
 pub(crate) mod rooms;
 mod schema;
 pub(crate) mod searching;
+pub(crate) mod seen_names;
 pub(crate) mod settings;
 pub(crate) mod sign_ups;
 mod slots;

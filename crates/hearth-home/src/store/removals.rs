@@ -6,7 +6,7 @@
 use hearth_core::{Did, GroupId, PublicKey};
 use rusqlite::Connection;
 
-use super::{closings, did, execute, rows, slots, views, witnessed};
+use super::{closings, did, execute, rows, seen_names, slots, views, witnessed};
 use crate::Error;
 
 /// The tables with a row for an edit's `id`.
@@ -72,16 +72,30 @@ pub(crate) fn drop_unfinished(db: &Connection) -> Result<(), Error> {
 /// own has yet to answer a withdrawal.
 pub(crate) fn finish(db: &Connection) -> Result<Vec<PublicKey>, Error> {
     drop_unfinished(db)?;
-    let sql = "SELECT did, device FROM sign_ups CROSS JOIN members ON did = member WHERE removed AND NOT EXISTS
-               (SELECT 1 FROM edits INDEXED BY pending_edits WHERE pending AND author = did AND withdraws
-                AND grp IN (SELECT grp FROM memberships WHERE member = did AND standing NOT NULL))";
-    let due = rows(db, sql, [], |row| {
+    let sql = "SELECT did, device FROM sign_ups CROSS JOIN members ON did = member WHERE removed";
+    let removed = rows(db, sql, [], |row| {
         Ok((did(row, "did")?, PublicKey(row.get("device")?)))
     })?;
-    let erased = |(member, device)| erase(db, &member).map(|()| device);
-    let devices = due.into_iter().map(erased).collect::<Result<_, _>>()?;
+    let mut devices = Vec::new();
+    for (member, device) in removed {
+        if !awaits_withdrawal(db, &member)? {
+            erase(db, &member)?;
+            devices.push(device);
+        }
+    }
     closings::drop_orphans(db)?;
+    seen_names::drop_orphans(db)?;
     Ok(devices)
+}
+
+/// Whether a member has a withdrawal pending in any log of a group that knows them.
+fn awaits_withdrawal(db: &Connection, member: &Did) -> Result<bool, Error> {
+    let logs = |sql| rows(db, sql, [member.as_str()], |row| Ok(GroupId(row.get(0)?)));
+    let known = logs("SELECT grp FROM memberships WHERE member = ? AND standing NOT NULL")?;
+    let known = known.into_iter().collect();
+    let sql = "SELECT DISTINCT grp FROM edits INDEXED BY pending_edits
+               WHERE pending AND author = ? AND withdraws";
+    Ok(logs(sql)?.iter().any(|it| it.is_covered_by(&known)))
 }
 
 fn erase(db: &Connection, member: &Did) -> Result<(), Error> {

@@ -1,7 +1,8 @@
 //! The room that each member who signed up has on this server.
 //!
 //! It holds their edits and records, which triggers count, and a view of each group that they follow.
-//! Others decide how large a view grows, so it counts as a full one from the start.
+//! Others decide how large a view grows, so it counts as a full one from the start. They also decide which private
+//! logs a group has, so those never count against what the member may write.
 
 use std::collections::HashSet;
 
@@ -39,6 +40,11 @@ impl Room {
         self.used() + VIEW_BYTES <= self.limit
     }
 
+    /// How many private logs they may read in the groups that count.
+    pub(crate) fn most_private_views(&self) -> usize {
+        (self.limit / VIEW_BYTES) as usize
+    }
+
     /// How many views fit beside their edits and records.
     pub(crate) fn most_views(&self) -> usize {
         (self.limit.saturating_sub(self.stored) / VIEW_BYTES) as usize
@@ -47,17 +53,18 @@ impl Room {
 
 /// A member's room, unless they have no limit.
 pub(crate) fn of(db: &Connection, member: &Did) -> Result<Option<Room>, Error> {
-    let sql = r#"SELECT iif(removed, 0, disk_bytes), bytes,
-                   (SELECT count(*) FROM memberships WHERE member = ?1
-                    AND grp NOT IN (SELECT grp FROM sign_up_terms)
-                    AND (NOT forgotten OR standing IN ('"active"', '"requested"')))
-                 FROM sign_ups JOIN sign_up_terms USING (grp) WHERE member = ?1"#;
+    let sql = "SELECT iif(removed, 0, disk_bytes), bytes
+               FROM sign_ups JOIN sign_up_terms USING (grp) WHERE member = ?";
+    let followed = r#"SELECT grp FROM memberships WHERE member = ?
+                      AND grp NOT IN (SELECT grp FROM sign_up_terms)
+                      AND (NOT forgotten OR standing IN ('"active"', '"requested"'))"#;
     let mut found = rows(db, sql, [member.as_str()], |row| {
         let named = |row: &rusqlite::Row| Ok(GroupId(row.get(0)?));
+        let logs = rows(db, followed, [member.as_str()], named)?;
         Ok(Room {
             limit: row.get(0)?,
             stored: row.get(1)?,
-            views: row.get(2)?,
+            views: logs.iter().filter(|it| !it.is_channel()).count() as u64,
             free: HashSet::from_iter(rows(db, "SELECT grp FROM sign_up_terms", [], named)?),
         })
     })?;

@@ -8,7 +8,9 @@ use hearth_core::{Action, EditId, GroupId, Nonce, PostUri, Profile, Record, Role
 
 use super::Writes;
 use super::invite::InviteCode;
+use super::meaning::Names;
 use super::once::secret_for;
+use super::private::check_is_group;
 use super::revising::Fetched;
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
@@ -19,8 +21,6 @@ use crate::keys::Seed;
 use crate::members::Member;
 use crate::store::resends;
 use crate::views::card_channel;
-use crate::views::channel_in;
-use crate::views::role_in;
 
 /// The channel that every new group has.
 const FIRST_CHANNEL: &str = "general";
@@ -59,6 +59,7 @@ impl Writes {
 
     #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
     async fn write_in_turn(&self, member: &Member, request: WriteOnce) -> Result<Written, Error> {
+        let premises = &self.premises(member);
         let fetched = self.fetch_for(member, &request).await;
         let WriteOnce {
             group,
@@ -94,7 +95,7 @@ impl Writes {
             (_, Some(text)) => {
                 let mut group = self.views.group_to_change(member, &text).await?;
                 if !change.is_for_a_log() {
-                    group = self.link.lock().group_around(group);
+                    check_is_group(group)?;
                 } else if let Some(&post) = posts_named(&change).first() {
                     // A retraction that has guessed wrong is sent on to the right log later.
                     group = match self.views.log_with(member, group, post).await {
@@ -128,6 +129,14 @@ impl Writes {
         };
         let (plain, mut named) = (|action| (writing(action), Vec::new()), None);
         let reason = change.reason()?;
+        let asks_to_shut = matches!(change, Change::SetProfile { public, open, .. }
+            if [public, open].contains(&Some(false)));
+        let names = Names {
+            writes: self,
+            member,
+            group,
+            premises,
+        };
         let (asked, parts) = match change {
             Change::Report { post, reason } => {
                 let report;
@@ -151,7 +160,7 @@ impl Writes {
                 let (log, channel) = match turn.iter().find_map(|it| it.channel_named(group, name))
                 {
                     Some(channel) => (group, channel),
-                    None => self.channel_id(member, group, name).await?,
+                    None => self.channel_id(names, name).await?,
                 };
                 if std::mem::replace(&mut group, log) != log && parent.is_some() {
                     return Err(Error::Invalid(
@@ -205,12 +214,14 @@ impl Writes {
                     lasts: Some(lasts_ms),
                 })
             }
-            change => plain(self.action(member, group, change).await?),
+            change => plain(self.action(names, change).await?),
         };
-        if group.is_channel() && asked.action.content().is_some() {
-            self.await_group(member, group).await?;
+        if asked.action.content().is_some() {
+            self.check_premises(member, group, premises).await?;
         }
-        let shut = self.shutting_in(member, group, &asked.action).await?;
+        let shut = self
+            .shutting_in(member, group, &asked.action, asks_to_shut)
+            .await?;
         let composed = (Writing { nonce, ..asked }, parts);
         let edits = match is_guess {
             true => {
@@ -234,7 +245,9 @@ impl Writes {
                     edit: act.stored.id(),
                     reason,
                 });
-                let why = self.intake.prepare(&member.device, Some(group), why)?;
+                let why =
+                    self.intake
+                        .prepare(&member.device, Some(group), Writing { nonce, ..why })?;
                 self.intake.accept(vec![act, why]).await?
             }
             false if let Some(shut) = shut => {
@@ -346,12 +359,8 @@ impl Writes {
         clippy::unreachable,
         reason = "an outlook is of a founded group; these are written by the caller"
     )]
-    async fn action(
-        &self,
-        member: &Member,
-        group: GroupId,
-        change: Change,
-    ) -> Result<Action, Error> {
+    async fn action(&self, names: Names<'_>, change: Change) -> Result<Action, Error> {
+        let Names { member, group, .. } = names;
         let core = || self.views.current_outlook(member, group, REFRESH_PATIENCE);
         let id = |uri: PostUri| uri.post;
         let shown = self.shown_before(member, group, &change).await?;
@@ -393,7 +402,7 @@ impl Writes {
                 replaces,
             } => {
                 let core = core().await?;
-                let old = channel_in(&core, &channel)?;
+                let old = names.channel(&core, &channel).await?;
                 Action::RenameChannel {
                     channel: old.id,
                     replaces: unchanged("channel", replaces, old.version.id)?,
@@ -401,7 +410,7 @@ impl Writes {
                 }
             }
             Change::CloseChannel { channel } => Action::CloseChannel {
-                channel: channel_in(&core().await?, &channel)?.id,
+                channel: names.channel(&core().await?, &channel).await?.id,
             },
             Change::ChangeRole {
                 role,
@@ -410,7 +419,7 @@ impl Writes {
                 permissions,
                 replaces,
             } => {
-                let old = role_in(&core().await?, &role)?.clone();
+                let old = names.role(&core().await?, &role).await?;
                 let spec = RoleSpec {
                     name: name.unwrap_or(old.spec.name),
                     rank: rank.unwrap_or(old.spec.rank),
@@ -423,7 +432,7 @@ impl Writes {
                 }
             }
             Change::AssignRole { role, member, on } => Action::AssignRole {
-                role: role_in(&core().await?, &role)?.id,
+                role: names.role(&core().await?, &role).await?.id,
                 member,
                 on,
             },
@@ -470,7 +479,7 @@ impl Writes {
             } => {
                 let core = core().await?;
                 let action = Action::LimitChannel {
-                    channel: channel_in(&core, &channel)?.id,
+                    channel: names.channel(&core, &channel).await?.id,
                     read_only,
                     slow: slow_seconds,
                     saw: None,
@@ -480,7 +489,7 @@ impl Writes {
             Change::Leave {} => Action::Leave {},
             Change::CreateChannel { name, role } => match role.filter(|it| !it.is_empty()) {
                 Some(role) => {
-                    let role = role_in(&core().await?, &role)?.id;
+                    let role = names.role(&core().await?, &role).await?.id;
                     Action::CreatePrivateChannel { name, role }
                 }
                 None => Action::CreateChannel { name },

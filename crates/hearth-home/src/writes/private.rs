@@ -1,18 +1,12 @@
-//! Writing to private channels, whose logs keep no common order with their groups'.
+//! Which changes go to a private channel's log, and which to its group's.
 
 use hearth_client::View;
-use hearth_core::rules::Exclusion;
-use hearth_core::{Action, GroupId, PostUri, Standing, Within, text};
-use tokio::time::{Instant, timeout_at};
+use hearth_core::{GroupId, PostUri};
 
 use super::Writes;
 use crate::Error;
 use crate::api::Change;
-use crate::connection::patience;
 use crate::members::Member;
-use crate::store::edits::{self, Stored};
-use crate::store::groups;
-use crate::views::CONFIRM_PATIENCE;
 
 impl Change {
     /// Whether it is about posts or edits, which a private channel has its own of. All else is set in its group.
@@ -53,90 +47,15 @@ impl Writes {
             false => Ok(()),
         }
     }
+}
 
-    /// Refuses a name that may be that of a private channel of the member's which the host has lost. An open channel
-    /// may have had that name before, and has it again until the lost edits are back.
-    pub(super) async fn check_not_lost(
-        &self,
-        member: &Member,
-        group: GroupId,
-        name: &str,
-    ) -> Result<(), Error> {
-        let (did, mut logs) = (member.did, Vec::new());
-        {
-            let mut link = self.link.lock();
-            if link.host.epoch > Some(1) {
-                logs = link.private_logs(group, &did);
-            }
-            let core = link.view_for(group, &did).and_then(View::core);
-            let listed = Vec::from_iter(core.into_iter().flat_map(|it| it.private_logs(group)));
-            logs.retain(|log| {
-                *log != Within::reports(group).log() && listed.iter().all(|it| it.0.log() != *log)
-            });
-        }
-        if logs.is_empty() {
-            return Ok(());
-        }
-        self.driver.save(false).await?;
-        let names = self.db.read(move |db| groups::last_names(db, &did)).await?;
-        let is_inside = |log| {
-            self.link
-                .lock()
-                .seat(log, &did)
-                .is_some_and(|it| it.standing == Some(Standing::Active))
-        };
-        match logs.into_iter().any(|log| {
-            names
-                .get(&log)
-                .map_or(is_inside(log), |it| text::same(it, name))
-        }) {
-            true => Err(Error::NotFound(format!(
-                "\"{name}\" may mean a private channel that the host has lost, and that is not back yet; \
-                 try again later, or give the open channel's id"
-            ))),
-            false => Ok(()),
-        }
-    }
-
-    /// Refuses a text for a private channel while an edit of the member's is pending that it must not overtake: one
-    /// that takes a reader away, or the channel's creation. It first waits a little for their verdicts.
-    pub(super) async fn await_group(&self, member: &Member, log: GroupId) -> Result<(), Error> {
-        let (did, group) = (member.did, self.link.lock().group_around(log));
-        if log == Within::reports(group).log() {
-            return Ok(());
-        }
-        let comes_first = move |it: &Stored| match it.edit.action {
-            Action::CreatePrivateChannel { .. } => {
-                Within {
-                    group,
-                    channel: it.id(),
-                }
-                .log()
-                    == log
-            }
-            Action::AssignRole { on, .. } => !on,
-            ref action => matches!(
-                Exclusion::of(action),
-                Some(Exclusion::Banned(_) | Exclusion::Removed(_))
-            ),
-        };
-        let deadline = patience::capped(Instant::now() + CONFIRM_PATIENCE);
-        loop {
-            let settled = self.link.settled.notified();
-            let pending = self.db.read(move |db| edits::pending_in(db, &did, group));
-            if !pending.await?.iter().any(comes_first) {
-                break;
-            }
-            self.link.settling.notify_one();
-            if self.link.lock().trouble().is_some() || timeout_at(deadline, settled).await.is_err()
-            {
-                return Err(Error::Invalid(
-                    "This channel is private, and your outbox has an edit that opens it or takes a reader \
-                     away. Post here once that has its verdict."
-                        .into(),
-                ));
-            }
-        }
-        Ok(())
+/// Refuses a private log's id where only a group's will do. To act on the group instead would reach further than was meant.
+pub(super) fn check_is_group(named: GroupId) -> Result<(), Error> {
+    match named.is_channel() {
+        true => Err(Error::Invalid(format!(
+            "{named} is the id of a private channel's log, and this is done to a whole group; give the \
+             group's id or name if you mean that, and use the channel's role to change who is in the channel"
+        ))),
+        false => Ok(()),
     }
 }

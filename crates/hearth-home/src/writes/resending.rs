@@ -17,6 +17,8 @@ use hearth_core::{
 use tokio::time::sleep;
 
 use super::Writes;
+use super::meaning::Names;
+use super::premises::Premises;
 use super::rebasing::{Base, rebase};
 use super::revising::Fetched;
 use super::texts::{Composed, Matter};
@@ -54,6 +56,7 @@ impl Writes {
     }
 
     async fn send_again(&self, member: &Member, request: Resend) -> Result<Written, Error> {
+        let premises = &self.premises(member);
         let stored = self.own_edit(member, request.edit).await?;
         let fetched = if let Action::Revise { post, .. } = stored.edit.action
             && !stored.stands()
@@ -69,7 +72,7 @@ impl Writes {
         }
         let _turn = self.intake.turn(member).await;
         let has_agreed = request.yes;
-        let again = self.again_with(member, request, fetched).await?;
+        let again = self.again_with(member, request, fetched, premises).await?;
         if !has_agreed && !again.questions.is_empty() {
             return Err(Error::Invalid(format!(
                 "{} Nothing was sent. If you agree, send it again and say yes, which is --yes on the command line.",
@@ -141,7 +144,8 @@ impl Writes {
 
     /// What [`Home::resend`] would send.
     pub(crate) async fn again(&self, member: &Member, request: Resend) -> Result<Again, Error> {
-        self.again_with(member, request, None).await
+        self.again_with(member, request, None, &self.premises(member))
+            .await
     }
 
     async fn again_with(
@@ -149,6 +153,7 @@ impl Writes {
         member: &Member,
         request: Resend,
         fetched: Fetched,
+        premises: &Premises,
     ) -> Result<Again, Error> {
         let stored = self.own_edit(member, request.edit).await?;
         if stored.stands() {
@@ -172,17 +177,19 @@ impl Writes {
             Some(name),
         ) = (&mut action, &request.channel)
         {
-            let around = self.link.lock().group_around(group);
-            let (log, id) = self.channel_id(member, around, name).await?;
+            let names = Names {
+                writes: self,
+                member,
+                group: self.link.lock().group_around(group),
+                premises,
+            };
+            let (log, id) = self.channel_id(names, name).await?;
             if log != group {
                 return Err(Error::Invalid(
                     "a post cannot be sent again into or out of a private channel; post its text there instead".into(),
                 ));
             }
             (*channel, *parent) = (id, None);
-        }
-        if group.is_channel() && action.content().is_some() {
-            self.await_group(member, group).await?;
         }
         for id in objects(&mut action) {
             *id = self.standing_copy(member, *id).await?;
@@ -280,6 +287,9 @@ impl Writes {
             }
         };
         let gains = gains.or(self.gains_readers(member, &stored).await?);
+        if again.action.content().is_some() {
+            self.check_premises(member, group, premises).await?;
+        }
         let last = stored.clone();
         let first = self.db.read(move |db| resends::first_id(db, last));
         let resends = Some(first.await?);

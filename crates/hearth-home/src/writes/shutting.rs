@@ -39,23 +39,26 @@ impl Writes {
             .map_or(seen.id, |it| it.id()))
     }
 
-    /// The part of an action that makes a group private, or a private one no longer open.
+    /// The part of an action that makes a group private, or a private one no longer open. If that `is_asked`
+    /// for, it has one whatever the view says, since the group may have been opened unseen.
     pub(super) async fn shutting_in(
         &self,
         member: &Member,
         group: GroupId,
         action: &Action,
+        is_asked: bool,
     ) -> Result<Option<Shut>, Error> {
         let &Action::SetProfile {
             replaces,
             ref profile,
-            saw: Some(saw),
+            saw,
             ..
         } = action
         else {
             return Ok(None);
         };
-        if profile.public || !(saw.public || saw.open && !profile.open) {
+        let moves = saw.is_some_and(|it| it.public || it.open && !profile.open);
+        if profile.public || !(moves || is_asked) {
             return Ok(None);
         }
         Ok(self.views.outlook(member, group).await?.map(|core| {
@@ -69,7 +72,7 @@ impl Writes {
                 action: Action::SetProfile {
                     replaces,
                     profile: shut,
-                    saw: Some(saw),
+                    saw,
                     shuts: true,
                 },
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hearth_client::{View, Writing};
-use hearth_core::page::{Channel, Core};
+use hearth_core::page::Core;
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::{Body, GetGroup};
 use hearth_core::{Action, Attachment, Blob, Content, EditId, GroupId, Record, Salt, limits, text};
@@ -11,6 +11,7 @@ use rusqlite::Connection;
 use tokio::time::Instant;
 
 use super::Writes;
+use super::meaning::Names;
 use super::writing;
 use crate::Error;
 use crate::api::File;
@@ -28,24 +29,17 @@ impl Writes {
     /// The log that a post to a channel goes to, and the channel's id. If that is known to be open, a post waits only for a view that is about to be fresh.
     pub(super) async fn channel_id(
         &self,
-        member: &Member,
-        group: GroupId,
+        names: Names<'_>,
         name: &str,
     ) -> Result<(GroupId, EditId), Error> {
-        let found = self.channel_as_seen(member, group, name).await?;
-        if found.0 == group && name.parse::<EditId>().is_err() {
-            self.check_not_lost(member, group, name).await?;
-        }
-        Ok(found)
+        let core = self.core_with(names.member, names.group, name).await?;
+        let found = names.channel(&core, name).await?;
+        let log = found.private_log(names.group).unwrap_or(names.group);
+        Ok((log, found.id))
     }
 
-    async fn channel_as_seen(
-        &self,
-        member: &Member,
-        group: GroupId,
-        name: &str,
-    ) -> Result<(GroupId, EditId), Error> {
-        let found = |it: &Channel| (it.private_log(group).unwrap_or(group), it.id);
+    /// The outlook in which to look up a channel.
+    async fn core_with(&self, member: &Member, group: GroupId, name: &str) -> Result<Core, Error> {
         let mut is_doubtful = false;
         if name.parse::<EditId>().is_err() {
             let before = self.link.lock().resting_at(group);
@@ -60,14 +54,14 @@ impl Writes {
             && channel.closed.is_none()
             && !(is_doubtful && self.has_lost_name(member, group, name, channel.id).await)
         {
-            return Ok(found(channel));
+            return Ok(core);
         }
         match self
             .views
             .current_outlook(member, group, CONFIRM_PATIENCE)
             .await
         {
-            Ok(core) => channel_in(&core, name).map(found),
+            Ok(core) => Ok(core),
             Err(unseen) => {
                 let did = member.did;
                 self.driver.save(false).await?;
@@ -78,7 +72,8 @@ impl Writes {
                     channels: last.await?,
                     ..Core::default()
                 };
-                channel_in(&core, name).map(found).map_err(|_| unseen)
+                channel_in(&core, name).map_err(|_| unseen)?;
+                Ok(core)
             }
         }
     }

@@ -58,6 +58,7 @@ mod pairing;
 mod pairs;
 mod private;
 mod private_channels;
+mod private_logs;
 mod processes;
 mod proofs;
 mod published;

@@ -62,15 +62,18 @@ fn a_queued_rename_to_a_name_in_use_does_not_take_that_name() {
     let group = &a.found_with(&[&b]);
     a.ok(&["channel", "create", group, "staff"]);
     a.ok(&["role", "create", group, "admin"]);
-    a.ok(&["role", "create", group, "helper"]);
-    a.fresh(&["members", group]);
+    let helper = &a.ok(&["role", "create", group, "helper"]).text("id");
+    let general = &a.fresh(&["channel", "list", group])["channels"][0].text("id");
     dev.go_offline("home-a");
     let renames = [
         a.queue(&["channel", "rename", group, "staff", "general"]),
         a.queue(&["role", "change", group, "admin", "--name", "helper"]),
     ];
-    a.queue(&["post", group, "general", "hello"]);
-    a.queue(&["role", "give", group, "helper", &b.did()]);
+    // Until the verdicts come, each name could mean either.
+    a.fails(&["post", group, "general", "hello"]);
+    a.fails(&["role", "give", group, "helper", &b.did()]);
+    a.queue(&["post", group, general, "hello"]);
+    a.queue(&["role", "give", group, helper, &b.did()]);
 
     dev.go_online("home-a");
     eventually("the outbox drains", || a.ok(&["status"])["pending"] == 0);

@@ -130,6 +130,13 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("13-token-limits.sql"),
         ],
     ),
+    (
+        14,
+        &[
+            // Names that the host may lose.
+            include_str!("14-names.sql"),
+        ],
+    ),
 ];
 #[expect(clippy::indexing_slicing, reason = "there are formats")]
 const OLDEST: u32 = FORMATS[0].0;

@@ -233,9 +233,7 @@ fn behind_a_lost_conflict(is_public: bool) -> [serde_json::Value; 2] {
     set(is_public);
     dev.kill("home-a");
     dev.restart_offline("phone");
-    phone.queue(&[
-        "group", "set", group, "--public", "false", "--about", "Mondays",
-    ]);
+    phone.queue_whole_change_to_private(group);
     let secret = phone.queue(&["post", group, "general", "secret"]);
     let pin = phone.queue(&["pin", &secret.text("uri")]);
     dev.go_online("phone");
