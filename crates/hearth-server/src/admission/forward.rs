@@ -19,14 +19,15 @@ use hearth_replica::catalog::Catalog;
 use hearth_replica::{NodeId, ShardId};
 
 use super::announcing::Announcements;
-use super::attest;
 use super::delays::Delays;
 use super::gate::suspension;
 use super::progress::{BUSY_SILENCE, Progress, Standing};
-use super::shipping::{Shipped, has_lapsed};
+use super::shipping::Shipped;
 use super::ticket::{Courier, Tempo, Ticket, retry};
 use super::undecided::Undecided;
 use super::window::Window;
+use super::{Admission, attest};
+use crate::node::deadline::Readings;
 use crate::node::proposal::{Addition, Fate, Proposal, Proposals};
 use crate::node::{Node, half_the_cores};
 use crate::read::Reads;
@@ -68,6 +69,8 @@ struct Batch {
     opening: u64,
     /// Whether a leader has refused it for not following the last that it took.
     was_out_of_turn: bool,
+    /// How often one has refused it as late. Once may only mean that the leader's clock was not known here.
+    times_late: u8,
 }
 
 impl Batch {
@@ -91,6 +94,13 @@ impl Batch {
         groups.len().try_into().unwrap_or(u16::MAX)
     }
 
+    /// For how much longer a majority keeps the texts of its revisions. Those that it may not keep can no longer be saved.
+    fn texts_kept_for(&mut self, epoch: u32) -> Option<Duration> {
+        let epoch = (self.times_late < 2).then_some(epoch);
+        let tickets = self.tickets.iter_mut();
+        (tickets.filter_map(|it| Shipped::revisions_kept_for(it, epoch))).min()
+    }
+
     fn is_barred(&self, catalog: &Catalog) -> bool {
         (self.tickets.iter()).any(|ticket| suspension(ticket, catalog).is_some())
     }
@@ -99,6 +109,7 @@ impl Batch {
 pub(super) struct Forwarder<'a> {
     node: &'a Arc<Node>,
     reads: &'a Reads,
+    readings: &'a Readings,
     tempo: Tempo,
     /// By id, which is the order that they were made in.
     batches: BTreeMap<u64, Batch>,
@@ -127,12 +138,14 @@ pub(super) struct Forwarder<'a> {
 }
 
 impl<'a> Forwarder<'a> {
-    pub(super) fn new(node: &'a Arc<Node>, reads: &'a Reads, gate: usize, gates: usize) -> Self {
+    pub(super) fn new(admission: &'a Admission, gate: usize) -> Self {
+        let (node, gates) = (&admission.node, admission.inboxes.len());
         // Ids start at random, so that an answer to an earlier process matches nothing.
         let next_id = (rand::random::<u64>() >> 8) * gates as u64 + gate as u64;
         Self {
             node,
-            reads,
+            reads: &admission.reads,
+            readings: &admission.readings,
             tempo: Tempo::of_gate(gate),
             batches: BTreeMap::new(),
             by_shard: BTreeSet::new(),
@@ -242,6 +255,7 @@ impl<'a> Forwarder<'a> {
                 sent_to: None,
                 opening: 0,
                 was_out_of_turn: false,
+                times_late: 0,
             };
             self.batches.insert(self.next_id, batch);
             self.by_shard.insert((shard, self.next_id));
@@ -320,7 +334,7 @@ impl<'a> Forwarder<'a> {
                 self.undecided.excuse(batch.shard);
                 self.answer(id, courier, &[], |_| retry(Wait::Busy, DISK_FULL_DELAY_MS))
             }
-            Fate::NotLeader | Fate::Busy | Fate::OutOfTurn => {
+            Fate::NotLeader | Fate::Busy | Fate::OutOfTurn | Fate::Late => {
                 match fate {
                     Fate::Busy => {
                         count!("proposal_retries.leader_busy", batch.edits);
@@ -329,6 +343,10 @@ impl<'a> Forwarder<'a> {
                     Fate::OutOfTurn => {
                         count!("proposal_retries.out_of_turn", batch.edits);
                         batch.was_out_of_turn = true;
+                    }
+                    Fate::Late => {
+                        count!("proposal_retries.late", batch.edits);
+                        batch.times_late = batch.times_late.saturating_add(1);
                     }
                     _ => {
                         count!("proposal_retries.not_leader", batch.edits);
@@ -408,8 +426,8 @@ impl<'a> Forwarder<'a> {
                     continue;
                 }
                 let screened = self.node.begin_screening(age);
-                if batch.is_barred(&self.node.catalog()) || batch.tickets.iter().any(has_lapsed) {
-                    // Neither was so when the node let the batch in.
+                if batch.is_barred(&self.node.catalog()) {
+                    // It was not when the node let the batch in.
                     self.by_shard.remove(&(shard, id));
                     given_up.push((id, Wait::Busy));
                 } else {
@@ -422,6 +440,9 @@ impl<'a> Forwarder<'a> {
                         Tempo::Backlog => count!("commands_proposed.backlog"),
                     }
                     batch.proposed.get_or_insert(now);
+                    let epoch = self.node.epoch();
+                    let kept_for = batch.texts_kept_for(epoch);
+                    let kept_until = kept_for.map(|it| self.readings.deadline(leader, it));
                     let runs = batch.tickets.iter();
                     let runs = runs
                         .map(|ticket| attest::to_propose(self.node, ticket))
@@ -434,8 +455,9 @@ impl<'a> Forwarder<'a> {
                         live: is_live,
                         attest: batch.tickets.iter().any(|it| it.to_attest.is_some()),
                         greedy_groups: batch.is_greedy.then(|| batch.group_count()),
-                        epoch: self.node.epoch(),
+                        epoch,
                         screened,
+                        kept_until,
                         runs,
                     });
                 }
@@ -514,9 +536,9 @@ impl<'a> Forwarder<'a> {
     }
 }
 
-/// Whether most of a shard's replicas are this node, or are heard by it.
+/// Whether most of a shard's voters are this node, or are heard by it.
 fn hears_majority(node: &Node, shard: ShardId) -> bool {
-    let (replicas, peers) = (node.replicas(shard), node.peers());
+    let (replicas, peers) = (node.voters_of(shard), node.peers());
     let others = replicas.iter().filter(|it| **it != node.id());
     let unheard = others.filter(|it| {
         peers.doubt(**it);
@@ -541,6 +563,7 @@ mod tests {
             sent_to: None,
             opening: 0,
             was_out_of_turn: false,
+            times_late: 0,
         }
     }
 

@@ -69,6 +69,7 @@ use crate::Config;
 use crate::api::xrpc::{self, Failure};
 use crate::bodies::Bodies;
 use crate::feed::Feeds;
+use crate::node::deadline::Readings;
 use crate::node::proposal::Fates;
 use crate::node::{Node, Threads, half_the_cores};
 use crate::priority::Priority;
@@ -88,6 +89,8 @@ pub struct Admission {
     /// One for each gate.
     inboxes: Vec<Inbox>,
     next_sender: AtomicU64,
+    /// Of the leaders' clocks.
+    readings: Readings,
 }
 
 impl Admission {
@@ -114,9 +117,11 @@ impl Admission {
             reads,
             inboxes: (0..gates).map(|_| Inbox::default()).collect(),
             next_sender: 0.into(),
+            readings: Readings::default(),
         });
         let this = admission.clone();
-        node.peers().on_message(move |from, Fates(fates)| {
+        node.peers().on_message(move |from, Fates(fates, reading)| {
+            this.readings.note(from, reading);
             let mut by_gate: Vec<_> = this.inboxes.iter().map(|_| Vec::new()).collect();
             for (id, fate) in fates {
                 by_gate[(id % gates as u64) as usize].push((from, id, fate));

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::Admission;
 use super::announcing::Decided;
 use super::ticket::Ticket;
-use crate::bodies::{Cacheable, KEPT_FOR, Quorum, Receipt};
+use crate::bodies::{Cacheable, Quorum, Receipt};
 use crate::node::proposal::Intake;
 
 const RETRY_MS: u32 = 500;
@@ -35,6 +35,8 @@ pub(super) struct Shipped {
     /// What the replicas have said of them, once they are sent.
     receipt: Option<Arc<Receipt>>,
     pub(super) has_urgent_edit: bool,
+    /// Whether its revisions are kept from being saved.
+    is_bare: bool,
 }
 
 impl Shipped {
@@ -51,22 +53,34 @@ impl Shipped {
             },
             texts,
             receipt: None,
+            is_bare: false,
             has_urgent_edit: (run.edits.iter()).any(|(_, it)| it.action.class() != Class::Ordinary),
         })
     }
 
-    /// Their receipt, if any of them is a revision's.
+    /// Their receipt, if any of them is of a revision that may be saved.
     pub(super) fn revisions_receipt(&self) -> Option<Arc<Receipt>> {
-        self.texts
-            .iter()
-            .any(revises)
-            .then(|| self.receipt.clone())?
+        (!self.is_bare && self.texts.iter().any(revises)).then(|| self.receipt.clone())?
+    }
+
+    /// For how much longer the replicas keep the texts of a run's revisions in `epoch`. Once that is over, or with
+    /// no epoch, it marks them.
+    pub(super) fn revisions_kept_for(ticket: &mut Ticket, epoch: Option<u32>) -> Option<Duration> {
+        let receipt = ticket.shipped.as_ref()?.revisions_receipt()?;
+        let kept_for = epoch.and_then(|it| receipt.kept_for(it));
+        if kept_for.is_none() {
+            Self::mark_revisions_bare(ticket);
+        }
+        kept_for
     }
 
     /// Lets a run go on whose texts are not synced, but keeps its revisions from being saved.
     pub(super) fn mark_revisions_bare(ticket: &mut Ticket) {
-        let texts = ticket.shipped.iter().flat_map(|it| &it.texts);
-        let places = Vec::from_iter(texts.filter(|it| revises(it)).map(|it| it.0));
+        let Some(shipped) = &mut ticket.shipped else {
+            return;
+        };
+        shipped.is_bare = true;
+        let places = Vec::from_iter(shipped.texts.iter().filter(|it| revises(it)).map(|it| it.0));
         if !places.is_empty() {
             (ticket.submission.conditions.get_or_insert_default().bare).extend(places);
         }
@@ -103,12 +117,6 @@ fn saved_as(outcome: &Outcome, place: u8) -> Option<Seq> {
         }
         _ => None,
     }
-}
-
-/// Whether the replicas may let go of the text of a revision in the run, which must then not be proposed.
-pub(super) fn has_lapsed(ticket: &Ticket) -> bool {
-    let shipped = ticket.shipped.as_ref().filter(|it| !it.has_urgent_edit);
-    (shipped.and_then(Shipped::revisions_receipt)).is_some_and(|it| it.sent.elapsed() >= KEPT_FOR)
 }
 
 /// Whether an answer must wait, since the replicas may not have synced a text that it calls saved.

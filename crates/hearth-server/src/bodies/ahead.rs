@@ -9,25 +9,26 @@
 //! sender's epoch. It keeps an undecided one for longer than [`KEPT_FOR`].
 
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hearth_client::now_ms;
 use hearth_core::{Blob, Wait};
 use hearth_replica::consensus::Route;
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use super::parcels::{Load, Shipment};
 use super::{Bodies, Quorum};
-use crate::node::{Lane, Message};
+use crate::node::{Lane, Message, Request};
 
-/// An acknowledgment counts for a run that is proposed within this time of when its texts were sent.
-pub(crate) const KEPT_FOR: Duration = Duration::from_secs(20);
+/// An acknowledgment counts for a run that a leader takes within this time of when its texts were sent.
+pub(super) const KEPT_FOR: Duration = Duration::from_secs(20);
 /// No undecided text is sent on a link that has this much queued.
 pub(super) const QUEUED_BYTES: usize = 4 << 20;
 /// How often a sender that waits looks whether the link has broken.
@@ -56,6 +57,17 @@ pub(super) struct Acks(pub(super) Vec<(u64, Keeping)>);
 impl Message for Acks {
     const NAME: &'static str = "journalled bodies";
     const LANE: Lane = Lane::Quick;
+}
+
+/// Asks a shard's leader for its voters.
+#[derive(Serialize, Deserialize)]
+struct WhoVotes(ShardId);
+
+impl Request for WhoVotes {
+    const NAME: &'static str = "voters";
+    const LANE: Lane = Lane::Quick;
+    /// `None` if it does not lead.
+    type Reply = Option<Vec<NodeId>>;
 }
 
 /// What has become of a load on one replica.
@@ -90,7 +102,7 @@ pub(crate) struct Receipt {
     lane: Lane,
     epoch: u32,
     /// A time before any replica had it.
-    pub(crate) sent: Instant,
+    sent_ms: u64,
 }
 
 /// The last load's number, and the receipts by theirs.
@@ -106,7 +118,13 @@ impl Receipt {
     }
 
     fn counts_for(&self, quorum: &Quorum) -> bool {
-        self.epoch == quorum.epoch && self.sent.elapsed() < KEPT_FOR
+        self.kept_for(quorum.epoch).is_some()
+    }
+
+    /// For how much longer its acknowledgments count in `epoch`, if they do.
+    pub(crate) fn kept_for(&self, epoch: u32) -> Option<Duration> {
+        let age = Duration::from_millis(now_ms() - self.sent_ms);
+        KEPT_FOR.checked_sub(age).filter(|_| self.epoch == epoch)
     }
 
     fn note(&self, from: NodeId, keeping: Keeping) {
@@ -148,6 +166,10 @@ impl Bodies {
         peers.on_message(move |from, texts: Texts<true>| this.take_load(from, texts));
         let this = self.clone();
         peers.on_message(move |from, texts: Texts<false>| this.take_load(from, texts));
+        self.serve(|this, WhoVotes(shard)| {
+            let leads = this.node.route(shard).leader == Some(this.node.id());
+            std::future::ready(leads.then(|| this.node.voters_of(shard)))
+        });
     }
 
     /// Sends texts to their shards' replicas, and gives each shard's receipt. Call it before forwarding their runs.
@@ -185,7 +207,7 @@ impl Bodies {
             nodes: Vec::from_iter(nodes.iter().map(|it| (*it, peers.openings_to(*it)))),
             lane,
             epoch: self.node.epoch(),
-            sent: Instant::now(),
+            sent_ms: now_ms(),
         });
         nodes.retain(|node| {
             let refusal = match peers.queued_bytes(*node, lane) {
@@ -217,9 +239,12 @@ impl Bodies {
         };
         let leaderless = shards_where(|it| it.leader.is_none());
         let stalled = shards_where(|it| it.waits_for_room);
-        let refused = self.receive(&texts.parcels.0, &leaderless, stalled);
-        let (mut unkept, is_in_epoch) = (texts.shards, self.is_in(texts.epoch));
-        unkept.retain(|it| !is_in_epoch || refused.contains(it) || !self.takes_shares(*it));
+        // The caches may be emptied between the two looks, and all be well again at the second.
+        let keeps = |shard| self.is_in(texts.epoch) && self.takes_shares(shard);
+        let mut refused = Vec::from_iter(texts.shards.iter().copied().filter(|it| !keeps(*it)));
+        refused.extend(self.receive(&texts.parcels.0, &leaderless, stalled));
+        let mut unkept = texts.shards;
+        unkept.retain(|it| refused.contains(it) || !keeps(*it));
         if !self.journal.ack(from, texts.load, Keeping::Synced(unkept)) {
             let acks = Acks(vec![(texts.load, Keeping::Busy)]);
             self.node.peers().send(from, &acks).ok();
@@ -234,15 +259,23 @@ impl Bodies {
         quorum: &Quorum,
     ) -> Result<(), Wait> {
         receipt.counts_for(quorum).then_some(()).ok_or(Wait::Busy)?;
-        self.until_acked(receipt, quorum.shard, &quorum.voters, quorum.majority())
-            .await
+        (self.until_acked(receipt, quorum.shard, &quorum.voters)).await
     }
 
     /// The same for runs that have yet to be proposed.
     pub(crate) async fn until_synced(&self, receipt: &Receipt, shard: ShardId) -> Result<(), Wait> {
-        let holders = self.node.catalog().holders(shard);
-        let majority = self.node.replicas(shard).len() / 2 + 1;
-        self.until_acked(receipt, shard, &holders, majority).await
+        let route = self.node.route(shard);
+        let voters = match route.serves() {
+            true => self.node.voters_of(shard),
+            false => self.node.replicas(shard),
+        };
+        let Err(why) = self.until_acked(receipt, shard, &voters).await else {
+            return Ok(());
+        };
+        // Without a current replica, this node knows only where the shard is to be, and not how far it has moved.
+        let leader = route.leader.filter(|_| !route.serves()).ok_or(why)?;
+        let told = self.ask_fellow(leader, &WhoVotes(shard)).await.flatten();
+        self.until_acked(receipt, shard, &told.ok_or(why)?).await
     }
 
     /// It waits for as long as enough of `nodes` may yet answer. Replicas that are only late or full are busy.
@@ -251,13 +284,14 @@ impl Bodies {
         receipt: &Receipt,
         shard: ShardId,
         nodes: &[NodeId],
-        majority: usize,
     ) -> Result<(), Wait> {
+        let majority = nodes.len() / 2 + 1;
         let ask = |node: &NodeId| self.ack_of(receipt, *node, shard);
         let mut acks = FuturesUnordered::from_iter(nodes.iter().map(ask));
         let (mut synced, mut busy, mut silent) = (0, 0, 0);
         while synced < majority {
-            let ack = timeout_at((receipt.sent + KEPT_FOR).into(), acks.next()).await;
+            let kept_for = receipt.kept_for(receipt.epoch).ok_or(Wait::Busy)?;
+            let ack = timeout(kept_for, acks.next()).await;
             match ack.map_err(|_| Wait::Busy)? {
                 Some(Ok(())) => synced += 1,
                 Some(Err(Wait::Busy)) => busy += 1,

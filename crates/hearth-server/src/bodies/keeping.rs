@@ -84,7 +84,7 @@ impl Bodies {
             texts: texts.iter().map(|it| (it.post(), it.seq)).collect(),
             debtor: Some(owner),
         };
-        let majority = self.node.replicas(origin.shard).len() / 2 + 1;
+        let majority = self.node.voters_of(origin.shard).len() / 2 + 1;
         let (mut replicas, mut answers) = (self.copies(&question), Vec::new());
         let mut states = vec![Keeping::Owed; texts.len()];
         while states.contains(&Keeping::Owed)

@@ -79,7 +79,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
-pub(crate) use self::ahead::{KEPT_FOR, Receipt};
+pub(crate) use self::ahead::Receipt;
 pub(crate) use self::blank::Blanks;
 use self::caught_up::CaughtUp;
 pub(crate) use self::caught_up::RENEWED_AFTER_MS;

@@ -3,7 +3,7 @@
 //! Their runs may never have been proposed. Or this replica's log stands still, or its shard has left the
 //! node. So any replica may answer. While none can, the texts stay, unless the operator has given the shard up.
 //!
-//! Safety: no node counts on texts for a run that it proposes later than [`KEPT_FOR`] after it sent them. A replica that is asked
+//! Safety: no leader takes a revision later than [`KEPT_FOR`] after its text was sent. A replica that is asked
 //! after that has a majority confirm its leader, so that no earlier leader's items can still be committed. It
 //! then applies all of that leader's log, and only then looks for the verdicts.
 
@@ -31,8 +31,8 @@ const TEXTS: usize = 4096;
 const LATE: Duration = Duration::from_secs(3);
 /// One that follows a leader and has room is only catching up, so it begins this much later.
 const CATCHING_UP: Duration = Duration::from_secs(12);
-/// What a proposal is given to reach its leader.
-const WAY: Duration = Duration::from_secs(5);
+/// Slack for clocks that run at different speeds.
+const SLACK: Duration = Duration::from_secs(5);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -79,7 +79,7 @@ impl Bodies {
         let mut late = BTreeMap::<_, (_, Vec<_>)>::new();
         for (edit, held) in &mut waiting.by_edit {
             let (shard, age) = (held.address.shard, now - held.came);
-            let lapses = held.came + KEPT_FOR + WAY;
+            let lapses = held.came + KEPT_FOR + SLACK;
             let is_due = now - held.asked >= LATE || (held.asked..=now).contains(&lapses);
             if age >= LATE && is_due && held.kind.is_cached() {
                 let (route, texts) =
@@ -109,7 +109,7 @@ impl Bodies {
         let forget = |((_, edit, _), came): (Name, Instant)| {
             self.transit.lock().forget(edit, |it| it.came == came)
         };
-        let has_lapsed = |came| asked >= came + KEPT_FOR + WAY;
+        let has_lapsed = |came| asked >= came + KEPT_FOR + SLACK;
         let question = WhatIsNeeded {
             shard,
             epoch: self.node.epoch(),

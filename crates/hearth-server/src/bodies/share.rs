@@ -98,7 +98,7 @@ impl Bodies {
         );
         let (me, majority) = (
             self.node.id(),
-            self.node.replicas(origin.shard).len() / 2 + 1,
+            self.node.voters_of(origin.shard).len() / 2 + 1,
         );
         let here = self.queue(Line::Bodies, origin, share.bodies.clone());
         let mut takers = vec![(me, here.map(Some).boxed().shared())];

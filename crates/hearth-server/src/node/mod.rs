@@ -21,6 +21,7 @@ pub(crate) mod attest;
 mod audit;
 mod beat;
 pub(crate) mod clock;
+pub(crate) mod deadline;
 mod directory;
 mod driver;
 mod folder;

@@ -11,6 +11,7 @@ use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::deadline::Moment;
 use super::revocations::Screened;
 use super::{Lane, Message, Peers};
 
@@ -33,7 +34,16 @@ pub(crate) struct Proposal {
     /// The host's epoch, as the sender knows it. A leader's own catalog may be old, or lost with its disk.
     pub(crate) epoch: u32,
     pub(crate) screened: Screened,
+    /// If it may save a revision: the leader's time until which a majority is sure to keep that text, in `epoch`.
+    pub(crate) kept_until: Option<Moment>,
     pub(crate) runs: Vec<Blob>,
+}
+
+impl Proposal {
+    /// Whether a leader that is in `epoch` can vouch for the texts of its revisions, whose entries erase the old ones.
+    pub(super) fn has_its_texts(&self, epoch: u32) -> bool {
+        (self.kept_until).is_none_or(|it| it.is_ahead() && epoch <= self.epoch)
+    }
 }
 
 /// All that one node has for one leader at one time.
@@ -99,6 +109,8 @@ pub(crate) enum Fate {
     DiskFull,
     /// The proposal that it follows is not the last that this node took from its gate.
     OutOfTurn,
+    /// The leader cannot tell that the texts of its revisions are still kept.
+    Late,
 }
 
 impl From<Refusal> for Fate {
@@ -112,9 +124,9 @@ impl From<Refusal> for Fate {
     }
 }
 
-/// The fates of proposals, by their ids.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Fates(pub(crate) Vec<(u64, Fate)>);
+/// The fates of proposals, by their ids, and their sender's time.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Fates(pub(crate) Vec<(u64, Fate)>, pub(crate) Moment);
 
 impl Message for Fates {
     const NAME: &str = "fates";
@@ -171,18 +183,18 @@ impl Succession {
 
 /// Fates that are gathered into one message for each node.
 #[derive(Default)]
-pub(super) struct Replies(BTreeMap<NodeId, Fates>);
+pub(super) struct Replies(BTreeMap<NodeId, Vec<(u64, Fate)>>);
 
 impl Replies {
     pub(super) fn push(&mut self, origin: Origin, fate: Fate) {
         let fates = self.0.entry(origin.node).or_default();
-        fates.0.push((origin.id, fate));
+        fates.push((origin.id, fate));
     }
 
     /// A node that misses a fate proposes again, and is given the stored verdicts.
     pub(super) fn send(&mut self, peers: &Peers) {
         for (node, fates) in std::mem::take(&mut self.0) {
-            peers.send(node, &fates).ok();
+            peers.send(node, &Fates(fates, Moment::now())).ok();
         }
     }
 }

@@ -57,6 +57,10 @@ impl Driver {
                 replies.push(origin, Fate::NotLeader);
                 continue;
             }
+            if !proposal.has_its_texts(self.consensus.catalog().epoch() as u32) {
+                replies.push(origin, Fate::Late);
+                continue;
+            }
             self.succession.note_taken(origin);
             let (part, size_bytes) = ((origin, proposal.runs.len()), size_bytes(&proposal));
             match &mut draft {

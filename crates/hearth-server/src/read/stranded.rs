@@ -92,7 +92,7 @@ impl Stranded {
     /// Those of `shards`, which have no leader here, that another node may serve.
     async fn judge(&self, shards: Vec<ShardId>) -> BTreeSet<ShardId> {
         let (node, peers) = (&self.node, self.node.peers());
-        let replicas = shards.iter().flat_map(|shard| node.replicas(*shard));
+        let replicas = shards.iter().flat_map(|shard| node.voters_of(*shard));
         let heard = BTreeSet::from_iter(replicas.filter(|it| peers.is_heard(*it)));
         let question = WhoLeads(shards);
         let ask = |peer: &NodeId| timeout(ASK_WAIT, peers.ask(*peer, &question));
@@ -103,7 +103,7 @@ impl Stranded {
         let is_stranded = |shard: &ShardId| match leaders.get(shard) {
             Some(leader) => !is_strained || *leader != node.id() && !linked.contains(leader),
             None => {
-                let replicas = node.replicas(*shard);
+                let replicas = node.voters_of(*shard);
                 let is_there = |it: &&NodeId| **it == node.id() || heard.contains(it);
                 !is_strained && 2 * replicas.iter().filter(is_there).count() <= replicas.len()
             }
