@@ -16,7 +16,6 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hearth_client::now_ms;
 use hearth_core::{Blob, Wait};
-use hearth_replica::consensus::Route;
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -233,18 +232,7 @@ impl Bodies {
     }
 
     fn take_load<const LIGHT: bool>(&self, from: NodeId, texts: Texts<LIGHT>) {
-        let shards_where = |holds: fn(Route) -> bool| {
-            let shards = texts.shards.iter().copied();
-            Vec::from_iter(shards.filter(|it| holds(self.node.route(*it))))
-        };
-        let leaderless = shards_where(|it| it.leader.is_none());
-        let stalled = shards_where(|it| it.waits_for_room);
-        // The caches may be emptied between the two looks, and all be well again at the second.
-        let keeps = |shard| self.is_in(texts.epoch) && self.takes_shares(shard);
-        let mut refused = Vec::from_iter(texts.shards.iter().copied().filter(|it| !keeps(*it)));
-        refused.extend(self.receive(&texts.parcels.0, &leaderless, stalled));
-        let mut unkept = texts.shards;
-        unkept.retain(|it| refused.contains(it) || !keeps(*it));
+        let unkept = self.receive(&texts.parcels.0, &texts.shards, texts.epoch);
         if !self.journal.ack(from, texts.load, Keeping::Synced(unkept)) {
             let acks = Acks(vec![(texts.load, Keeping::Busy)]);
             self.node.peers().send(from, &acks).ok();

@@ -30,7 +30,7 @@ pub(super) struct AskOnward {
 
 impl Request for AskOnward {
     const NAME: &'static str = "fetch bodies onward";
-    type Reply = Found;
+    type Reply = Option<Found>;
 }
 
 /// The same on the way back. Only the seeker's replica is known to have every revocation that counts.
@@ -146,10 +146,10 @@ async fn ask_while_heard(
     peers: &Peers,
     patience: Duration,
     node: NodeId,
-    request: &impl Request<Reply = Found>,
-) -> Found {
+    request: &impl Request<Reply = Option<Found>>,
+) -> Option<Found> {
     tokio::select! {
-        bodies = peers.ask_within(patience, node, request) => bodies.unwrap_or_default(),
-        () = peers.until_quiet(node) => Found::default(),
+        bodies = peers.ask_within(patience, node, request) => bodies.ok()?,
+        () = peers.until_quiet(node) => None,
     }
 }

@@ -9,6 +9,8 @@
 //!
 //! A reader waits only a short while, and not at all for a node that is quiet. But the search goes on
 //! without it, and what that finds is kept for its next call. So a slow way is never taken for none.
+//!
+//! Safety: any majority of the voters has each saved text. So a search is sure only once a majority has answered.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -51,7 +53,7 @@ const FLIGHT_PERIOD: Duration = Duration::from_millis(50);
 pub(super) const LATE_STAY: Duration = Duration::from_secs(20);
 /// The most bytes of those that came from other nodes.
 const LATE_BYTES: usize = 64 << 20;
-/// Past this many bodies in flight, further ones are unavailable.
+/// Past this many bodies in flight, further ones are not sought.
 const IN_FLIGHT: usize = 100_000;
 
 #[derive(Clone)]
@@ -76,6 +78,11 @@ impl Found {
 }
 
 impl Found<Fetched> {
+    fn unsure() -> Self {
+        let (bodies, is_unsure) = (Fetched::default(), true);
+        Self { bodies, is_unsure }
+    }
+
     /// Takes over what a flight says of one body.
     fn add(&mut self, reference: BodyRef, result: &Self) {
         match result.bodies.get(&reference) {
@@ -143,9 +150,18 @@ impl Ask {
     }
 }
 
+/// A question that is under way.
+struct Asked<'a> {
+    node: NodeId,
+    /// The node that the reply comes by, which may be the same.
+    via: NodeId,
+    reply: Fuse<BoxFuture<'a, Option<Found>>>,
+}
+
 impl Request for Ask {
     const NAME: &'static str = "fetch bodies";
-    type Reply = Found;
+    /// `None` if it is in another epoch.
+    type Reply = Option<Found>;
 }
 
 impl Bodies {
@@ -162,7 +178,7 @@ impl Bodies {
     ) -> Found<Fetched> {
         let (asked, mut found) = (Instant::now(), Found::<Fetched>::default());
         let (mut again, mut again_at) = (Vec::new(), asked);
-        for (shown, flight) in self.board(origin, missing, None, &mut found.bodies) {
+        for (shown, flight) in self.board(origin, missing, None, &mut found) {
             let result = flight.result.await;
             let is_missed = !result.bodies.contains_key(&shown.reference);
             if is_missed && flight.began < asked && shown.part.is_none() {
@@ -175,36 +191,41 @@ impl Bodies {
         if again_at > Instant::now() {
             sleep_until(again_at).await;
         }
-        for (shown, flight) in self.board(origin, again, Some(asked), &mut found.bodies) {
+        for (shown, flight) in self.board(origin, again, Some(asked), &mut found) {
             found.add(shown.reference, &*flight.result.await);
         }
-        found.bodies.retain(|_, _| self.is_in(origin.epoch));
+        if !self.is_in(origin.epoch) {
+            found = Found::unsure();
+        }
         found
     }
 
-    /// Gives each of `missing` a flight that began `since` then, but for those that it adds to `bodies`.
+    /// Gives each of `missing` a flight that began `since` then, but for those that it adds to `found`.
     fn board(
         self: &Arc<Self>,
         origin: Origin,
         missing: Vec<Shown>,
         since: Option<Instant>,
-        bodies: &mut Fetched,
+        found: &mut Found<Fetched>,
     ) -> Vec<(Shown, Flight)> {
         let (result, landed) = oneshot::channel();
         let new = Flight {
             began: Instant::now(),
-            result: landed.map(Result::unwrap_or_default).boxed().shared(),
+            result: landed
+                .map(|it| it.unwrap_or_else(|_| Arc::new(Found::unsure())))
+                .boxed()
+                .shared(),
         };
         let (mut wanted, mut joined) = (Vec::new(), Vec::new());
         for shown in missing {
             if let Some(late) = self.flights.late.lock().0.get(&shown.reference) {
-                bodies.insert(shown.reference, late.clone());
+                found.bodies.insert(shown.reference, late.clone());
                 continue;
             }
             let mut flights = self.flights.under_way.lock();
             match flights.get(&shown.reference) {
                 Some(flight) if Some(flight.began) >= since => joined.push((shown, flight.clone())),
-                None if flights.len() >= IN_FLIGHT => {}
+                None if flights.len() >= IN_FLIGHT => found.is_unsure = true,
                 _ => {
                     flights.insert(shown.reference, new.clone());
                     wanted.push(shown);
@@ -231,13 +252,10 @@ impl Bodies {
         result: oneshot::Sender<Arc<Found<Fetched>>>,
     ) {
         let (peers, ask) = (self.node.peers(), &ask);
-        // Any majority has each saved text.
         let voters = self.node.voters_of(ask.origin.shard);
-        let is_asked = |it: &&NodeId| **it == self.node.id() || peers.is_linked(**it);
-        let mut is_unsure = 2 * voters.iter().filter(is_asked).count() <= voters.len();
         let mut places = whereabouts::look_up(&self.node, ask.origin.group, &ask.wanted).await;
         if let Some(places) = &mut places {
-            places.extend(voters);
+            places.extend(&voters);
             places.extend(self.node.catalog().holders(ask.origin.shard));
         }
         let mut replies = self.ask_at(places, ask);
@@ -248,21 +266,26 @@ impl Bodies {
         );
         let mut found = Fetched::default();
         let mut awaited = FuturesUnordered::new();
-        for (node, reply) in &mut replies {
-            let is_other = *node != self.node.id();
+        for Asked { node, via, reply } in &mut replies {
+            let is_other = *via != self.node.id();
             awaited.push(async move {
                 // To wait out a frozen node would make every round too slow for a body that has just come back.
                 tokio::select! {
                     biased;
-                    bodies = reply => bodies,
-                    () = peers.until_quiet(*node), if is_other => Found::default(),
-                    () = sleep(ask.patience()) => Found::default(),
+                    found = reply => Some((*node, found?)),
+                    () = peers.until_quiet(*via), if is_other => None,
+                    () = sleep(ask.patience()) => None,
                 }
             });
         }
+        // The reader has looked here already.
+        let (mut silent, mut is_unsure) = (voters.clone(), false);
+        silent.retain(|it| *it != self.node.id());
         while found.len() < ask.wanted.len()
             && let Some(reply) = awaited.next().await
         {
+            let Some((node, reply)) = reply else { continue };
+            silent.retain(|it| *it != node);
             is_unsure |= reply.is_unsure;
             found.extend(genuine(&ask.wanted, reply.bodies));
         }
@@ -270,16 +293,17 @@ impl Bodies {
         count!("bodies_found", found.len());
         let found = Arc::new(Found {
             bodies: found,
-            is_unsure,
+            is_unsure: is_unsure || 2 * silent.len() >= voters.len(),
         });
         result.send(found.clone()).ok();
 
         let mut missing = ask.wanted.clone();
         missing.retain(|shown| !found.bodies.contains_key(&shown.reference));
-        replies.retain(|(_, reply)| !reply.is_terminated() && !missing.is_empty());
-        let mut late = FuturesUnordered::from_iter(replies.into_iter().map(|(_, reply)| reply));
+        replies.retain(|it| !it.reply.is_terminated() && !missing.is_empty());
+        let mut late = FuturesUnordered::from_iter(replies.into_iter().map(|it| it.reply));
         let go_on = async {
-            while let Some(Found { bodies, .. }) = late.next().await {
+            while let Some(reply) = late.next().await {
+                let bodies = reply.unwrap_or_default().bodies;
                 self.keep_late(ask, genuine(&missing, bodies).collect())
                     .await;
             }
@@ -301,12 +325,8 @@ impl Bodies {
         _ = tokio::join!(land, timeout(LATE_STAY, go_on));
     }
 
-    /// The answer of these `places` or else of every node, and of this one's own connections, each with the node that it comes by.
-    fn ask_at<'a>(
-        &'a self,
-        places: Option<Vec<NodeId>>,
-        ask: &'a Ask,
-    ) -> Vec<(NodeId, Fuse<BoxFuture<'a, Found>>)> {
+    /// The answer of these `places` or else of every node, and of this one's own connections.
+    fn ask_at<'a>(&'a self, places: Option<Vec<NodeId>>, ask: &'a Ask) -> Vec<Asked<'a>> {
         let (me, peers, mut replies) = (self.node.id(), self.node.peers(), Vec::new());
         let places = places.map_or_else(|| self.node.all_known(), BTreeSet::from_iter);
         let is_heard = |node: &NodeId| peers.is_heard(*node);
@@ -315,14 +335,14 @@ impl Bodies {
             let is_linked = peers.is_linked(to);
             if is_linked {
                 let reply = peers.ask(to, ask).map(Result::unwrap_or_default);
-                replies.push((to, reply.boxed()));
+                replies.push((to, to, reply.boxed()));
             }
             if !(is_linked && is_heard(&to))
                 && let Some(&via) = heard.choose(&mut rand::rng())
             {
                 let ask = ask.clone();
                 let reply = async move { peers.ask(via, &AskOnward { to, ask }).await };
-                replies.push((via, reply.map(Result::unwrap_or_default).boxed()));
+                replies.push((to, via, reply.map(Result::unwrap_or_default).boxed()));
             }
         }
         let (Origin { shard, group, .. }, via) = (ask.origin, None);
@@ -333,8 +353,13 @@ impl Bodies {
             &ask.wanted,
             ask.owner_wait(),
         );
-        replies.push((me, here.map(Found::sure).boxed()));
-        Vec::from_iter(replies.into_iter().map(|(node, it)| (node, it.fuse())))
+        replies.push((me, me, here.map(Found::sure).map(Some).boxed()));
+        let asked = |(node, via, reply): (_, _, BoxFuture<'a, _>)| Asked {
+            node,
+            via,
+            reply: reply.fuse(),
+        };
+        replies.into_iter().map(asked).collect()
     }
 
     async fn keep_late(self: &Arc<Self>, ask: &Ask, late: Fetched) {
@@ -363,16 +388,14 @@ impl Bodies {
         }
     }
 
-    pub(super) async fn answer(self: Arc<Self>, from: NodeId, ask: Ask) -> Found {
+    pub(super) async fn answer(self: Arc<Self>, from: NodeId, ask: Ask) -> Option<Found> {
         let owner_wait = ask.owner_wait();
         let seeker = Seeker {
             node: ask.seeker.unwrap_or(from),
             via: ask.seeker.and(Some(from)),
         };
         let Ask { origin, wanted, .. } = ask;
-        if !self.is_in(origin.epoch) {
-            return Found::default();
-        }
+        self.is_in(origin.epoch).then_some(())?;
         let Origin { shard, group, .. } = origin;
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
@@ -397,18 +420,21 @@ impl Bodies {
             };
             !self.is_indexed(shard) || missing.iter().any(has)
         };
-        let is_unsure = self.ward(shard).is_some_and(has_any) && {
-            let asked = missing.clone();
-            let holds =
-                move |this: &Self| this.held(origin, &asked).is_none_or(|it| !it.is_empty());
-            self.read(Line::Bodies, holds).await.unwrap_or(false)
-        };
+        // In this order, since a text moves from there to the shelf.
+        let is_waiting = !self.waiting(&mut missing.clone()).is_empty();
+        let is_unsure = is_waiting
+            || self.ward(shard).is_some_and(has_any) && {
+                let asked = missing.clone();
+                let holds =
+                    move |this: &Self| this.held(origin, &asked).is_none_or(|it| !it.is_empty());
+                self.read(Line::Bodies, holds).await.unwrap_or(true)
+            };
         let supplied = self.ask_owners(seeker, shard, group, &missing, owner_wait);
         found.extend(supplied.await);
-        Found {
+        Some(Found {
             bodies: found,
             is_unsure,
-        }
+        })
     }
 }
 

@@ -44,6 +44,9 @@ impl Bodies {
                 let is_level = marks.is_level && !is_cached_revision(ward, entry);
                 erase_outdated(ward, mark, entry, is_level, &transit);
                 note_pins(&mut marks.pins, entry, &transit);
+                if let Effect::Retract { post, .. } = entry.effect {
+                    transit.retracted.add((*group, entry.author, post));
+                }
                 let Some((post, _)) = entry.content() else {
                     continue;
                 };

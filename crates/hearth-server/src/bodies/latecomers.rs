@@ -1,7 +1,8 @@
 //! Seeing to the texts in [`transit`](super::transit) that no entry has taken.
 //!
 //! Such a text came behind its entry, did not fit on its shelf, was found at a start, or is of an edit that
-//! was rejected or has yet to be decided. This replica's own verdicts say which.
+//! was rejected or has yet to be decided. This replica's own verdicts say which. One that is undecided goes
+//! all the same once its post is retracted.
 
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use hearth_core::rules::Decided;
 use hearth_core::{Blob, Content, EditId, GroupId, PostUri};
 use hearth_replica::ShardId;
 
+use super::retracted::OwnedPost;
 use super::transit::Held;
 use super::{Bodies, Shown};
 
@@ -20,11 +22,11 @@ const STAY: Duration = Duration::from_secs(6);
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
 
 /// Edits whose texts wait, with their posts, by group.
-type Due = HashMap<(ShardId, GroupId), Vec<(EditId, EditId)>>;
+type Due = HashMap<(ShardId, GroupId), Vec<(EditId, OwnedPost)>>;
 
 fn add(due: &mut Due, edit: EditId, held: &Held) {
     let edits = due.entry((held.address.shard, held.address.group));
-    edits.or_default().push((edit, held.post));
+    edits.or_default().push((edit, held.owned_post()));
 }
 
 impl Bodies {
@@ -48,7 +50,9 @@ impl Bodies {
             }
             !held.kind.is_cached() && age > STAY
         });
+        self.transit.lock().forget_retracted();
         self.cache_decided(due);
+        self.transit.lock().forget_retracted();
     }
 
     /// The same for a node that is stopping, and so cannot wait for them to be late. Says whether all the
@@ -78,7 +82,7 @@ impl Bodies {
         &self,
         shard: ShardId,
         group: GroupId,
-        due: &[(EditId, EditId)],
+        due: &[(EditId, OwnedPost)],
     ) -> Option<bool> {
         let origin = self.origin(shard, group);
         let reader = self.node.machine().group(shard, group).ok()?;
@@ -88,9 +92,12 @@ impl Bodies {
             match verdict {
                 Some(Decided::Saved { .. }) => {
                     edits.push(edit);
-                    posts.push(post);
+                    posts.push(post.2);
                 }
                 Some(_) => self.transit.lock().forget(edit, |_| true),
+                None if self.is_retracted(shard, post) == Some(true) => {
+                    self.transit.lock().retracted.add(post);
+                }
                 None => {}
             }
         }

@@ -47,6 +47,7 @@ mod purge;
 mod receipts;
 mod report;
 mod reshown;
+mod retracted;
 mod room;
 mod share;
 mod shelved;
@@ -327,6 +328,7 @@ impl Bodies {
     fn discard(&self, goes: impl Fn(ShardId) -> bool) -> io::Result<bool> {
         // A command that is being applied has now put its bodies.
         let is_erased = self.transit.erase(|it| goes(it.address.shard));
+        self.transit.lock().retracted = Default::default();
         self.flights.clear();
         let shards = BTreeSet::from_iter([self.cache.open_all()?, self.parts.open_all()?].concat());
         let mut shards = shards.into_iter().filter(|it| goes(*it));

@@ -12,14 +12,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hearth_core::rules::Decided;
-use hearth_core::{EditId, GroupId};
+use hearth_core::EditId;
+use hearth_core::rules::{Barred, Decided};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::Bodies;
 use super::ahead::KEPT_FOR;
+use super::retracted::OwnedPost;
 use super::transit::Held;
 use crate::node::Request;
 use crate::turns::Line;
@@ -36,8 +37,8 @@ const SLACK: Duration = Duration::from_secs(5);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// A text's group, edit and post.
-type Name = (GroupId, EditId, EditId);
+/// A text's edit and post.
+type Name = (EditId, OwnedPost);
 
 /// Asks what has become of some edits, each with its post.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +63,8 @@ pub(super) enum Need {
     Current,
     /// It was rejected, replaced or withdrawn.
     Over,
+    /// It has no verdict, but its post is retracted.
+    Retracted,
 }
 
 impl Bodies {
@@ -73,7 +76,7 @@ impl Bodies {
         }
     }
 
-    /// The texts to ask about, each with when it came. Those that were asked about longest ago go first.
+    /// The texts to ask about, each with when it came. The doubted ones go first, and then those that were asked about longest ago.
     fn list_late(&self) -> BTreeMap<ShardId, Vec<(Name, Instant)>> {
         let (mut waiting, now) = (self.transit.lock(), Instant::now());
         let mut late = BTreeMap::<_, (_, Vec<_>)>::new();
@@ -81,22 +84,22 @@ impl Bodies {
             let (shard, age) = (held.address.shard, now - held.came);
             let lapses = held.came + KEPT_FOR + SLACK;
             let is_due = now - held.asked >= LATE || (held.asked..=now).contains(&lapses);
-            if age >= LATE && is_due && held.kind.is_cached() {
+            if (age >= LATE && is_due || held.is_doubted) && held.kind.is_cached() {
                 let (route, texts) =
                     (late.entry(shard)).or_insert_with(|| (self.node.route(shard), Vec::new()));
                 let catches_up = route.lags && route.leader.is_some() && !route.waits_for_room;
                 let decides =
                     route.answers && route.is_in_step() || catches_up && age < CATCHING_UP;
-                let asks = !decides || held.was_lost || now >= lapses;
+                let asks = !decides || held.was_lost || held.is_doubted || now >= lapses;
                 texts.extend(asks.then_some((edit, held)));
             }
         }
         let due = late.into_iter().filter(|(_, (_, texts))| !texts.is_empty());
         let choose = |(shard, (_, mut texts)): (_, (_, Vec<(&EditId, &mut Held)>))| {
-            texts.sort_unstable_by_key(|it| it.1.asked);
+            texts.sort_unstable_by_key(|it| (!it.1.is_doubted, it.1.asked));
             let ask = |(edit, held): (&EditId, &mut Held)| {
-                held.asked = now;
-                ((held.address.group, *edit, held.post), held.came)
+                (held.asked, held.is_doubted) = (now, false);
+                ((*edit, held.owned_post()), held.came)
             };
             (shard, texts.into_iter().take(TEXTS).map(ask).collect())
         };
@@ -106,7 +109,7 @@ impl Bodies {
     async fn let_go(&self, shard: ShardId, texts: Vec<(Name, Instant)>) {
         let asked = Instant::now();
         // One that was sent again meanwhile may be counted on anew.
-        let forget = |((_, edit, _), came): (Name, Instant)| {
+        let forget = |((edit, _), came): (Name, Instant)| {
             self.transit.lock().forget(edit, |it| it.came == came)
         };
         let has_lapsed = |came| asked >= came + KEPT_FOR + SLACK;
@@ -123,11 +126,15 @@ impl Bodies {
             let Some(Some(needs)) = self.ask_fellow(node, &question).await else {
                 continue;
             };
-            let goes = |((_, came), need): &((_, Instant), Need)| match need {
+            let goes = |(((_, post), came), need): &((Name, Instant), Need)| match need {
                 Need::Unknown => false,
                 Need::Undecided => has_lapsed(*came),
                 Need::Current => !is_holder,
                 Need::Over => true,
+                Need::Retracted => {
+                    self.transit.lock().retracted.add(*post);
+                    true
+                }
             };
             let judged = texts.into_iter().zip(needs);
             return judged.filter(goes).for_each(|(text, _)| forget(text));
@@ -161,7 +168,8 @@ impl Bodies {
     }
 
     /// What this replica's state says of a text.
-    pub(super) fn need_of(&self, shard: ShardId, (group, edit, post): Name) -> Option<Need> {
+    pub(super) fn need_of(&self, shard: ShardId, (edit, owned): Name) -> Option<Need> {
+        let (group, _, post) = owned;
         let reader = self.node.machine().group(shard, group);
         let verdict = match reader.and_then(|it| it.decided(&[edit])) {
             Ok((_, mut verdicts)) => verdicts.pop()?,
@@ -169,6 +177,7 @@ impl Bodies {
             Err(_) => return None,
         };
         Some(match verdict {
+            None if self.is_retracted(shard, owned) == Some(true) => Need::Retracted,
             None => Need::Undecided,
             Some(Decided::Saved { .. }) => {
                 let kept = self.door(shard, group).ok()?.kept(&[post])?.pop()?;
@@ -179,5 +188,18 @@ impl Bodies {
             }
             Some(_) => Need::Over,
         })
+    }
+
+    /// Whether this replica's state has a post's retraction, which may have come ahead of the post.
+    pub(super) fn is_retracted(
+        &self,
+        shard: ShardId,
+        (group, owner, post): OwnedPost,
+    ) -> Option<bool> {
+        let reader = self.node.machine().group(shard, group).ok()?;
+        match reader.posts(&[post]).ok()?.1.pop()? {
+            Some(post) => Some(post.mark.is_some_and(|it| it.retracted.is_some())),
+            None => reader.is_barred(&owner, Barred::Post(post)).ok(),
+        }
     }
 }

@@ -18,7 +18,6 @@ use hearth_replica::ShardId;
 use hearth_store::bodies::{Holding, Ticket};
 
 use super::needless::Need;
-use super::parcels::Address;
 use super::transit::{Gone, Held, Waiting};
 use super::{Bodies, TEND_PERIOD};
 
@@ -173,9 +172,9 @@ impl Bodies {
         // Only now, since a loss is counted once its texts can no longer be found.
         let mut losses = HashMap::default();
         let is_lost = |it: &Shelved| {
-            let Address { shard, group, .. } = it.held.address;
+            let shard = it.held.address.shard;
             let count = || wards.get(&shard).map(|it| it.records.settled_losses());
-            let need = || self.need_of(shard, (group, it.edit, it.held.post));
+            let need = || self.need_of(shard, (it.edit, it.held.owned_post()));
             *losses.entry(shard).or_insert_with(count) != Some(it.losses)
                 && !matches!(need(), Some(Need::Over))
         };
@@ -200,7 +199,7 @@ mod tests {
     use hearth_store::disk::{Disk, MemoryDisk};
 
     use super::super::journal::Journal;
-    use super::super::parcels::{Kind, Load, Parcel};
+    use super::super::parcels::{Address, Kind, Load, Parcel};
     use super::super::transit::Transit;
     use super::*;
 

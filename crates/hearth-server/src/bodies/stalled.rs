@@ -1,7 +1,8 @@
-//! Erasing withdrawn bodies from the cache of a replica whose log stands still.
+//! Erasing withdrawn bodies from the cache of a replica whose log stands still, or is far behind.
 //!
 //! A replica on a full disk takes no commands, so it applies no retraction. But erasing needs no room.
-//! So it asks another replica what has been withdrawn or revised since its own heads.
+//! So it asks another replica what has been withdrawn or revised since its own heads. The texts of those posts that
+//! are still in transit are [asked about](super::needless) before all others.
 //!
 //! Safety: the other replica judges by a state that a majority has confirmed after the question. A body
 //! is erased only while this replica is no further than that state, so it cannot be of a later version.
@@ -10,9 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures_util::future::join_all;
-use hearth_core::{Content, EditId, GroupId, Record, Seq};
+use hearth_core::{Content, EditId, Effect, Entry, GroupId, Record, Seq};
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::caught_up::RENEWED_AFTER_MS;
 use super::compare::touched;
 use super::marks::GainsRead;
+use super::transit::Held;
 use super::{Bodies, Shown, parts};
 use crate::node::Request;
 use crate::turns::Line;
@@ -27,6 +29,8 @@ use crate::turns::Line;
 /// A replica stands still if it applies nothing for so long, and its confirmation is overdue.
 const PERIOD: Duration = Duration::from_secs(2);
 const OVERDUE_MS: u64 = RENEWED_AFTER_MS + 2_000;
+/// One that does apply will not come to every retraction in time, if its last confirmation is this old.
+const FAR_BEHIND_MS: u64 = 20_000;
 const REPLY_WAIT: Duration = Duration::from_secs(5);
 /// The groups in one question, and the entries that are read for its reply.
 const GROUPS: usize = 1024;
@@ -56,6 +60,8 @@ pub(super) struct Outdated {
     head: Seq,
     /// Each with the only version that may be kept, if any.
     posts: Vec<(EditId, Option<Kept>)>,
+    /// The posts that were retracted before they came.
+    forestalled: Vec<EditId>,
 }
 
 /// A post's current version, and the parts that it pins if the replica that answers has its record.
@@ -91,21 +97,22 @@ impl Bodies {
     }
 
     async fn erase_if_stalled(self: &Arc<Self>, shard: ShardId, watch: &mut Watch) -> Option<()> {
-        self.has_any(shard).then_some(())?;
+        let is_here = |held: &Held| held.address.shard == shard;
+        (self.has_any(shard) || self.transit.lock().by_edit.values().any(is_here)).then_some(())?;
         // One that has only just started is given as long to catch up as any other.
         let watched = watch.began.get_or_insert_with(Instant::now).elapsed();
         (self.caught_up.has(shard) || watched.as_millis() >= OVERDUE_MS.into()).then_some(())?;
         let horizon = self.node.with_consensus(move |it| it.horizon(shard));
         let applied = horizon.await?.map(|it| it.applied);
-        if watch.applied.replace(applied) != Some(applied) {
-            watch.read_to.clear();
+        if watch.applied.replace(applied) == Some(applied) {
+            // Its own state lets in a late copy of what an earlier round has erased.
+            let (end, gains) = self.ward(shard)?.marks.lock().gains.since(watch.gains);
+            watch.gains = Some(end);
+            if gains.is_none_or(|it| !it.is_empty()) {
+                watch.read_to.clear();
+            }
+        } else if self.caught_up.is_within(shard, FAR_BEHIND_MS) {
             return None;
-        }
-        // Its own state lets in a late copy of what an earlier round has erased.
-        let (end, gains) = self.ward(shard)?.marks.lock().gains.since(watch.gains);
-        watch.gains = Some(end);
-        if gains.is_none_or(|it| !it.is_empty()) {
-            watch.read_to.clear();
         }
         let heads = move |this: &Self| {
             // The cache may have outlasted the state.
@@ -120,7 +127,9 @@ impl Bodies {
         for heads in self.read(Line::Relays, heads).await.ok()??.chunks(GROUPS) {
             let mut has_more = true;
             while has_more {
-                let place = |&(id, head)| (id, *watch.read_to.get(&id).unwrap_or(&head));
+                let place = |&(id, head): &(_, Seq)| {
+                    (id, watch.read_to.get(&id).map_or(head, |it| head.max(*it)))
+                };
                 let after = heads.iter().map(place).collect();
                 let news;
                 (news, has_more) = self
@@ -171,8 +180,20 @@ impl Bodies {
         None
     }
 
+    fn doubt_waiting(&self, news: &[Outdated]) {
+        let mut posts = HashSet::from_iter(news.iter().flat_map(|it| &it.forestalled));
+        posts.extend(news.iter().flat_map(|it| &it.posts).map(|it| &it.0));
+        if !posts.is_empty() {
+            for held in self.transit.lock().by_edit.values_mut() {
+                held.is_doubted |= posts.contains(&held.post);
+            }
+        }
+    }
+
     fn erase_listed(&self, shard: ShardId, epoch: u32, news: Vec<Outdated>) -> Option<()> {
-        let [records, files] = self.shelves(shard).ok()?;
+        self.doubt_waiting(&news);
+        let ward = self.ward(shard)?;
+        let [records, files] = ward.shelves();
         // Until then a record that is not found may be the current one.
         self.is_indexed(shard).then_some(())?;
         for Outdated {
@@ -186,8 +207,11 @@ impl Bodies {
                     Some((_, pinned)) => pinned.or(record.as_deref().map(Record::parts_of)),
                     None => Some(Vec::new()),
                 };
-                let unpinned = pinned.map_or(Vec::new(), |it| parts::unpinned(&files, &post, &it));
-                (self.is_in(epoch) && self.head_of(shard, group) <= Some(head)).then_some(())?;
+                let unpinned = pinned.map_or(Vec::new(), |it| parts::unpinned(files, &post, &it));
+                let is_no_further = self.head_of(shard, group) <= Some(head);
+                // The replica may be applying, and no later version gets in while this is held.
+                let mut marks = ward.marks.lock();
+                (self.is_in(epoch) && is_no_further && marks.of(group).seq <= head).then_some(())?;
                 if record.is_none() {
                     records.erase(&post);
                 }
@@ -252,7 +276,12 @@ impl Bodies {
             .filter(|(post, kept)| kept.is_none_or(|it| it.version != *post))
             .map(|(post, kept)| (post, kept.map(|it| with_parts(post, it))))
             .collect();
+        let forestalls = |entry: &Entry| match entry.effect {
+            Effect::Retract { post, at: None } => Some(post),
+            _ => None,
+        };
         Some(Outdated {
+            forestalled: log.entries().iter().filter_map(forestalls).collect(),
             group,
             read_to: log.entries().last()?.seq,
             head,

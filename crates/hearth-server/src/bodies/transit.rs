@@ -7,6 +7,7 @@
 //!
 //! Safety: each text that may be cached has a copy in the [`journal`](super::journal) for all that time and
 //! no longer. No clock ends its wait, and none is pushed out for room. Texts that do not fit are refused.
+//! So are those of a replica that is not applying, since it would not see their retractions.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -17,12 +18,14 @@ use foldhash::HashMap;
 use hearth_client::count;
 use hearth_core::{Blob, Content, EditId, GroupId, Record, Seq};
 use hearth_replica::ShardId;
+use hearth_replica::consensus::Route;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::Bodies;
 use super::journal::Journal;
 use super::parcels::{Address, Kind, Parcel, unpack};
+use super::retracted::{OwnedPost, Retracted};
 use super::shelved::{Shelved, Unsynced};
 
 /// Past this much memory, texts that arrive are refused.
@@ -49,6 +52,7 @@ pub(super) struct Transit {
 pub(super) struct Waiting {
     pub(super) by_edit: HashMap<EditId, Held>,
     pub(super) shelved: Vec<Shelved>,
+    pub(super) retracted: Retracted,
     room: Room,
     journal: Arc<Journal>,
 }
@@ -84,6 +88,8 @@ pub(super) struct Held {
     pub(super) is_late: bool,
     /// Whether its shelf has lost it.
     pub(super) was_lost: bool,
+    /// Whether another replica has told of a change to its post, since they were last asked.
+    pub(super) is_doubted: bool,
     came_leaderless: bool,
 }
 
@@ -100,8 +106,13 @@ impl Held {
             asked: came,
             is_late: false,
             was_lost: false,
+            is_doubted: false,
             came_leaderless: false,
         }
+    }
+
+    pub(super) fn owned_post(&self) -> OwnedPost {
+        (self.address.group, self.address.owner, self.post)
     }
 
     fn size_bytes(&self) -> usize {
@@ -160,6 +171,7 @@ impl Transit {
         let mut waiting = Waiting {
             by_edit: HashMap::default(),
             shelved: Vec::new(),
+            retracted: Retracted::default(),
             room: Room::default(),
             journal,
         };
@@ -229,7 +241,7 @@ impl Waiting {
             {
                 // The bytes are the same.
                 old.came = came;
-            } else if !is_wanted(&held) {
+            } else if !is_wanted(&held) || self.retracted.has(&held.owned_post()) {
                 continue;
             } else if self.room.fits(&held) && !(is_cached && queue.is_full()) {
                 held.copy = is_cached.then(|| queue.add(parcels.slice_ref(encoded)));
@@ -302,6 +314,15 @@ impl Waiting {
         self.release(gone);
     }
 
+    /// Lets go of the texts of the posts that have been found retracted since the last call.
+    pub(super) fn forget_retracted(&mut self) {
+        if self.retracted.take_news() {
+            let goes = |_: &_, held: &mut Held| self.retracted.has(&held.owned_post());
+            let gone = self.by_edit.extract_if(goes).map(|it| it.1).collect();
+            self.release(gone);
+        }
+    }
+
     pub(super) fn release(&mut self, Gone { room, copies }: Gone) {
         self.room.free(room);
         self.journal.erase(copies);
@@ -314,24 +335,26 @@ impl Bodies {
         &self.transit.arrivals
     }
 
-    /// Takes in a load, and names the shards whose texts did not all fit. The `stalled` ones wait for room on the disk.
-    pub(super) fn receive(
-        &self,
-        parcels: &Bytes,
-        leaderless: &[ShardId],
-        stalled: Vec<ShardId>,
-    ) -> Vec<ShardId> {
-        let mut waiting = self.transit.lock();
-        let mut refused = stalled;
-        refused.retain(|_| waiting.by_edit.len() >= STALLED_TEXTS);
-        // A purge or an order to leave that comes after this look finds the texts.
-        let (catalog, has_left) = (self.node.catalog(), self.has_left());
-        let is_wanted = |it: &Held| {
-            !has_left
-                && !refused.contains(&it.address.shard)
-                && !catalog.orders().purged.contains_key(&it.post)
+    /// Takes in a load of these `shards` from `epoch`, and names those whose texts it will not all keep.
+    pub(super) fn receive(&self, parcels: &Bytes, shards: &[ShardId], epoch: u32) -> Vec<ShardId> {
+        let routes = Vec::from_iter(shards.iter().map(|it| (*it, self.node.route(*it))));
+        let shards_where = |holds: &dyn Fn(ShardId, Route) -> bool| {
+            Vec::from_iter(routes.iter().filter(|it| holds(it.0, it.1)).map(|it| it.0))
         };
-        let unfit = waiting.receive(parcels, leaderless, is_wanted);
+        let keeps = |shard| self.is_in(epoch) && self.takes_shares(shard);
+        let leaderless = shards_where(&|_, route| route.leader.is_none());
+        let mut waiting = self.transit.lock();
+        let is_crowded = waiting.by_edit.len() >= STALLED_TEXTS;
+        let mut refused = shards_where(&|shard, route| match route.waits_for_room {
+            true => !keeps(shard) || is_crowded,
+            false => !keeps(shard) || route.lags && !self.is_caught_up(shard),
+        });
+        // A purge, an epoch or an order to leave that comes after these looks finds the texts.
+        let catalog = self.node.catalog();
+        let is_wanted = |it: &Held| {
+            !refused.contains(&it.address.shard) && !catalog.orders().purged.contains_key(&it.post)
+        };
+        let unfit = waiting.receive(parcels, &leaderless, is_wanted);
         refused.extend(unfit);
         drop(waiting);
         self.transit.arrivals.notify_waiters();

@@ -70,7 +70,13 @@ mod tests {
         assert!(is_ahead());
         assert!(!readings.deadline(node, Duration::ZERO).is_ahead());
         let clock = *CLOCK ^ 2;
-        readings.note(node, Moment { clock, ms: now_ms() });
+        readings.note(
+            node,
+            Moment {
+                clock,
+                ms: now_ms(),
+            },
+        );
         assert!(!is_ahead(), "the node has restarted");
     }
 }

@@ -11,7 +11,7 @@ use crate::dropping::SmallDisk;
 use crate::lines::{BULK, Lines};
 use crate::support::{Cluster, Group, Member, eventually, verdicts};
 
-fn long_text() -> Vec<u8> {
+pub(crate) fn long_text() -> Vec<u8> {
     [TEXT, &[b'.'; 60_000]].concat()
 }
 

@@ -81,6 +81,11 @@ impl Lines {
         }
     }
 
+    /// What is sent from now on is no later than what is on its way.
+    pub(crate) fn speed_up(&self) {
+        self.state.send_modify(|state| state.lags.clear());
+    }
+
     /// Has the slow lines bring their bytes in bursts.
     pub(crate) fn congest(&self) {
         (self.state).send_modify(|state| state.bursts_since = Some(Instant::now()));

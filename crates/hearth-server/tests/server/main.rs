@@ -63,5 +63,7 @@ mod stand_ins;
 mod status;
 mod steering;
 mod support;
+mod undecided_texts;
 mod unread;
+mod voters;
 mod wire;
