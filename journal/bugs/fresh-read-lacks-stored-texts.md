@@ -6,4 +6,4 @@
 - **Fix:** It now says that it holds such a text, or has yet to read its files. The reader's reply is then stale. So it is if no majority of the replicas could be asked.
 - **Test:** `no_fresh_reply_lacks_a_text_that_the_other_replicas_hold_as_all_start`. It is a race, and is tried several times.
 - **Cost:** The reply between nodes has one more field, in version 7 of the links.
-- **Left:** A replica that is too busy to look within two seconds still counts as lacking the text.
+- **Left:** A replica that is too busy to look within two seconds still counted as lacking the text, [until later](silent-replica-counts-as-lacking.md).

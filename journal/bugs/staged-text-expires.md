@@ -8,4 +8,4 @@
 - **Tests:** the story `kept/staged-text-expires-before-its-edit`, and the two tests of room in `bodies/transit.rs`. No test measures a node's memory on a hung disk.
 - **Cost:** A revision that gets no verdict stays on the disks for about 26 s, and for as long as its shard has no majority. A batch whose revision has waited 20 s goes back to its senders.
 - **What is left:** By the code, a proposal that is held up on its way to the leader for 5 to 25 s or more can still come after its text has gone. A new epoch drops the copies of every shard.
-- **Since then:** The [journal of texts](../journal-of-texts.md) has replaced staging. It keeps this rule for all texts, and a new epoch spares the shards that lost nothing.
+- **Since then:** The [journal of texts](../journal-of-texts.md) has replaced staging. It keeps this rule for all texts, and a new epoch spares the shards that lost nothing. [Leaders now refuse a late proposal](late-proposal-saves-revision-without-text.md).

@@ -34,6 +34,7 @@ impl Views {
                 )),
             })?;
             found.groups.extend(reply.groups);
+            found.given_up |= reply.given_up;
             (found.stale, found.cursor, asked.cursor) =
                 (found.stale || reply.stale, reply.cursor, reply.cursor);
             if found.cursor.is_none() || found.stale || found.groups.len() >= limit as usize {

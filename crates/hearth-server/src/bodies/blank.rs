@@ -96,7 +96,7 @@ impl Bodies {
             seen,
             all,
         } = sample.await.ok()??;
-        let (shelf, posts) = (self.cache.shelf(shard).ok()?, texts.len());
+        let (shelf, posts) = (self.cache.shelf(shard), texts.len());
         texts.retain(|(post, _)| !shelf.has(post));
         let mut blank = BTreeSet::from_iter(0..texts.len());
         let question = FindCopies {

@@ -76,7 +76,7 @@ impl Bodies {
     pub(super) async fn find_copies(self: Arc<Self>, question: FindCopies) -> Vec<Custody> {
         let Origin { shard, epoch, .. } = question.origin;
         let can_tell = || self.can_tell(shard, epoch);
-        let Some(ward) = can_tell().then(|| self.ward(shard)).flatten() else {
+        let Some(ward) = can_tell().then(|| self.ward(shard)) else {
             return Vec::new();
         };
         let look = || question.look(&ward.records);

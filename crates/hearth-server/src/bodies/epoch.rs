@@ -126,7 +126,7 @@ impl Bodies {
             }
             // A replica that is away has nothing of this epoch, so no move need wait for it.
             for shard in filled.into_iter().filter(|it| goes(*it)) {
-                self.open_ward(shard)?.marks.lock().is_filled = true;
+                self.ward(shard).marks.lock().is_filled = true;
             }
         }
         self.epoch.set(epoch);

@@ -423,7 +423,7 @@ impl Bodies {
         // In this order, since a text moves from there to the shelf.
         let is_waiting = !self.waiting(&mut missing.clone()).is_empty();
         let is_unsure = is_waiting
-            || self.ward(shard).is_some_and(has_any) && {
+            || has_any(self.ward(shard)) && {
                 let asked = missing.clone();
                 let holds =
                     move |this: &Self| this.held(origin, &asked).is_none_or(|it| !it.is_empty());

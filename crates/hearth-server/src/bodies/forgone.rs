@@ -104,7 +104,7 @@ impl Bodies {
 
     pub(super) fn list_evicted(&self, question: WhatIsEvicted) -> Vec<(Pile, Seq)> {
         let WhatIsEvicted { origin, mut bodies } = question;
-        let Some(ward) = self.ward(origin.shard).filter(|_| self.is_in(origin.epoch)) else {
+        let Some(ward) = self.is_in(origin.epoch).then(|| self.ward(origin.shard)) else {
             return Vec::new();
         };
         bodies.retain(|(pile, seq)| pile.is_evicted(&ward, origin.group, *seq));

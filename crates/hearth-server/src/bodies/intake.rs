@@ -5,28 +5,28 @@
 
 use hearth_core::{Blob, EditId, Effect, Entry, GroupId, Seq};
 use hearth_replica::machine::Applied;
-use hearth_store::bodies::{Label, Shelf};
+use hearth_store::bodies::{Label, ShelfMemory};
 use parking_lot::MutexGuard;
 
+use super::hooks::Follower;
 use super::marks::GroupMark;
 use super::parcels::Kind;
 use super::pins::Pins;
 use super::transit::Waiting;
-use super::ward::Ward;
 use super::{Bodies, Origin, Shown, parts};
 
 /// The consensus thread takes texts in, so it must not wait for the whole of a long command.
 const ENTRIES_PER_TURN: usize = 32;
 
-impl Bodies {
+impl Follower<'_> {
     /// Brings the cache in line with the entries of a command.
-    pub(super) fn follow(&self, ward: &Ward, applied: &Applied) {
-        let marks = &mut *ward.marks.lock();
-        let mut transit = self.transit.lock();
+    pub(super) fn follow(&self, applied: &Applied) {
+        let marks = &mut *self.marks.lock();
+        let mut transit = self.waiting.lock();
         // A purge or an order to leave that comes after this look waits for the lock, and then finds the texts.
-        let look = || (self.node.catalog(), self.has_left());
+        let look = || (self.node.catalog(), self.departure.has_left(self.node));
         let ((mut catalog, mut has_left), mut count) = (look(), 0_usize);
-        let losses = ward.records.losses();
+        let losses = self.records.losses();
         for (group, entries) in &applied.groups {
             let mark = marks.groups.entry(*group).or_default();
             for entry in entries.entries() {
@@ -41,8 +41,8 @@ impl Bodies {
                 }
                 mark.advance(entry.seq, entry.id);
                 // The sweeper may find the state level just before its last command is followed.
-                let is_level = marks.is_level && !is_cached_revision(ward, entry);
-                erase_outdated(ward, mark, entry, is_level, &transit);
+                let is_level = marks.is_level && !is_cached_revision(self, entry);
+                erase_outdated(self, mark, entry, is_level, &transit);
                 note_pins(&mut marks.pins, entry, &transit);
                 if let Effect::Retract { post, .. } = entry.effect {
                     transit.retracted.add((*group, entry.author, post));
@@ -51,11 +51,9 @@ impl Bodies {
                     continue;
                 };
                 if !has_left && !catalog.orders().purged.contains_key(&post) {
-                    match !is_level && may_hold_later(&ward.records, &post, entry.seq) {
+                    match !is_level && may_hold_later(self.records, &post, entry.seq) {
                         true => mark.add_hole(entry.seq),
-                        false => {
-                            self.shelve((ward, losses), (*group, mark), (entry, post), &mut transit)
-                        }
+                        false => self.shelve(losses, (*group, mark), (entry, post), &mut transit),
                     }
                 }
                 if entry.seq <= mark.asked_to {
@@ -68,7 +66,7 @@ impl Bodies {
     /// Moves an entry's text from transit to the shelf, or notes a hole. It waits on if that is full.
     fn shelve(
         &self,
-        (ward, losses): (&Ward, u64),
+        losses: u64,
         (group, mark): (GroupId, &mut GroupMark),
         (entry, post): (&Entry, EditId),
         transit: &mut Waiting,
@@ -77,15 +75,17 @@ impl Bodies {
         let taken = transit.shelve((entry.id, entry.seq), losses, |body| {
             self.unwritten.note(body);
             match post == entry.id {
-                true => ward.records.store_first(label, &post, body),
-                false => ward.records.store(label, &post, body),
+                true => self.records.store_first(label, &post, body),
+                false => self.records.store(label, &post, body),
             }
         });
         if !matches!(taken, Some(Kind::Plain | Kind::Uncacheable)) {
             mark.add_hole(entry.seq);
         }
     }
+}
 
+impl Bodies {
     /// Caches records and parts that did not come with their entries, if each is of its post's current
     /// version. Says whether none of those was left out.
     pub(super) fn refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> bool {
@@ -94,7 +94,7 @@ impl Bodies {
 
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
     fn try_refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> Option<bool> {
-        let (ward, group) = (self.ward(origin.shard)?, origin.group);
+        let (ward, group) = (self.ward(origin.shard), origin.group);
         let tickets = ward.shelves().map(|shelf| shelf.ticket());
         let (marked, is_level) = {
             let mut marks = ward.marks.lock();
@@ -143,17 +143,17 @@ impl Bodies {
 
 /// Whether a body that entry `seq` made could take the place of a later one. A state that is not level
 /// cannot tell that from its own entries.
-fn may_hold_later(shelf: &Shelf, id: &EditId, seq: Seq) -> bool {
+fn may_hold_later(shelf: &ShelfMemory, id: &EditId, seq: Seq) -> bool {
     let is_later = |(_, made): (_, Option<Seq>)| made.is_none_or(|it| it > seq);
     !shelf.is_indexed() || shelf.holding_of(id).is_some_and(is_later)
 }
 
 /// Whether `entry` is a revision whose text is here already, or a later one's.
-fn is_cached_revision(ward: &Ward, entry: &Entry) -> bool {
+fn is_cached_revision(cache: &Follower, entry: &Entry) -> bool {
     let Effect::Revise(revised) = &entry.effect else {
         return false;
     };
-    ward.records.holding_of(&revised.post).and_then(|it| it.1) >= Some(entry.seq)
+    cache.records.holding_of(&revised.post).and_then(|it| it.1) >= Some(entry.seq)
 }
 
 /// Keeps the list of an uncached revision's files, until the post is revised again or retracted.
@@ -171,7 +171,7 @@ fn note_pins(pins: &mut Pins, entry: &Entry, transit: &Waiting) {
 /// Erases what `entry` has outdated for certain, and leaves the rest to a sweep. Unless the state
 /// `is_level`, the cache may hold a later version.
 fn erase_outdated(
-    ward: &Ward,
+    cache: &Follower,
     mark: &mut GroupMark,
     entry: &Entry,
     is_level: bool,
@@ -188,20 +188,20 @@ fn erase_outdated(
         Effect::Revise(revised) => {
             // Only the new text says whether it pins the same files.
             let keeps_parts =
-                parts::may_have(&ward.parts, &revised.post) && transit.may_pin_parts(&entry.id);
+                parts::may_have(cache.parts, &revised.post) && transit.may_pin_parts(&entry.id);
             (revised.post, is_level, is_level && !keeps_parts)
         }
         _ => return,
     };
-    if erases_parts && !mark.holes.is_empty() && !ward.records.has(&post) {
+    if erases_parts && !mark.holes.is_empty() && !cache.records.has(&post) {
         // The post's hole is closed when this entry is looked at.
         mark.unasked.insert(entry.seq);
     }
     // Either way, no body that was checked against an earlier state gets in.
-    (ward.records).erase_as(&post, erases_text.then_some(post));
-    (ward.parts).erase_as(&post, parts::ids(&post).take_while(|_| erases_parts));
+    (cache.records).erase_as(&post, erases_text.then_some(post));
+    (cache.parts).erase_as(&post, parts::ids(&post).take_while(|_| erases_parts));
     if !erases_parts {
         mark.unswept.insert(entry.seq);
-        ward.to_sweep.notify_one();
+        cache.to_sweep.notify_one();
     }
 }

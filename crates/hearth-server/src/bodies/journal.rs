@@ -250,8 +250,8 @@ fn take_staged(
     journal: &mut store::Journal,
     parcels: &mut Vec<Bytes>,
 ) -> io::Result<()> {
-    let staged = BodyCache::inside(bodies, "staged")?;
-    let shelf = staged.shelf(ShardId(0))?;
+    let staged = BodyCache::open(bodies.folder("staged")?, u64::MAX)?;
+    let shelf = staged.shelf(ShardId(0));
     while staged.tend()? {}
     // Each had a count of its texts, which was 1, after its address.
     let convert = |old: Bytes| {
@@ -285,8 +285,10 @@ mod tests {
         let address = (ShardId(300), GroupId([3; _]), Did::of(&PublicKey([4; _])));
         let text = (edit, Some(post), Kind::WithParts, b"corrected".to_vec());
         let old = postcard::to_stdvec(&(address, vec![text])).unwrap();
-        let staged = BodyCache::inside(&bodies, "staged").unwrap();
-        (staged.shelf(ShardId(0)).unwrap()).store(Label::default(), &edit, &old);
+        let staged = BodyCache::open(bodies.folder("staged").unwrap(), u64::MAX).unwrap();
+        staged
+            .shelf(ShardId(0))
+            .store(Label::default(), &edit, &old);
         drop(staged);
         for _ in 0..2 {
             let (_, parcels) = Journal::open(&bodies).unwrap();

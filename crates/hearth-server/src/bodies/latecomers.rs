@@ -121,7 +121,7 @@ impl Bodies {
                 None => self.transit.lock().forget(edit, |_| true),
             }
         }
-        let losses = self.ward(shard)?.records.losses();
+        let losses = self.ward(shard).records.losses();
         let is_cached = texts.is_empty() || self.refill(origin, &texts);
         if is_cached {
             let mut waiting = self.transit.lock();

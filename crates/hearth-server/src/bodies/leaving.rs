@@ -12,18 +12,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hearth_replica::NodeId;
 use hearth_replica::catalog::Duty;
+use hearth_store::bodies::BodyCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{Bodies, detour};
-use crate::node::Request;
+use crate::node::{Node, Request};
 
 /// A node answers after this long, and goes on erasing.
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
@@ -37,6 +39,23 @@ pub(super) struct Erasure {
     turn: Arc<tokio::sync::Mutex<()>>,
     /// Until it is done: the fewest bodies and spent files that have been left, and since when.
     least: Mutex<Option<((u64, u64), Instant)>>,
+}
+
+/// The catalog's revision at which the node was last told to erase its bodies, or 0.
+#[derive(Default)]
+pub(super) struct Departure(AtomicU64);
+
+impl Departure {
+    /// Whether it was, and has not been given another duty since. It then caches none.
+    pub(super) fn has_left(&self, node: &Node) -> bool {
+        let left_at = self.0.load(SeqCst);
+        let is_back = || {
+            let catalog = node.catalog();
+            let duty = catalog.duty(node.id());
+            catalog.revision() > left_at && matches!(duty, Some(Duty::Serving | Duty::Draining))
+        };
+        left_at > 0 && !is_back()
+    }
 }
 
 /// Tells a node that holds no shard any more to erase its bodies.
@@ -85,7 +104,7 @@ impl Bodies {
             if self.node.catalog().revision() > revision {
                 return false;
             }
-            self.left_at.fetch_max(revision, SeqCst);
+            self.departure.0.fetch_max(revision, SeqCst);
             (self.erasure.least.lock()).get_or_insert((self.left_to_erase(), Instant::now()));
             let is_erased = self.erase_all().map_err(|error| self.fail(error)) == Ok(true);
             self.erasure.least.lock().take_if(|_| is_erased);
@@ -117,21 +136,13 @@ impl Bodies {
         least.is_some_and(|it| it.1.elapsed() >= STANDSTILL)
     }
 
-    /// Whether the node was told to erase its bodies, and has not been given another duty since. It
-    /// then caches none.
     pub(super) fn has_left(&self) -> bool {
-        let left_at = self.left_at.load(SeqCst);
-        let is_back = || {
-            let catalog = self.node.catalog();
-            let duty = catalog.duty(self.node.id());
-            catalog.revision() > left_at && matches!(duty, Some(Duty::Serving | Duty::Draining))
-        };
-        left_at > 0 && !is_back()
+        self.departure.has_left(&self.node)
     }
 
     /// For a node that stops because it was removed.
     pub(crate) fn leave_for_good(&self) -> io::Result<()> {
-        self.left_at.store(u64::MAX, SeqCst);
+        self.departure.0.store(u64::MAX, SeqCst);
         let refusal = "some files cannot be overwritten, so destroy its disk";
         (self.erase_all()?.then_some(())).ok_or_else(|| io::Error::other(refusal))
     }
@@ -139,7 +150,12 @@ impl Bodies {
     /// Says whether every file could be overwritten.
     fn erase_all(&self) -> io::Result<bool> {
         let journal = self.discard(|_| true)?;
-        let (texts, parts) = (self.cache.settle(), self.parts.settle());
+        let clear = |cache: &BodyCache| {
+            cache.open_all()?;
+            cache.discard()?;
+            cache.settle()
+        };
+        let (texts, parts) = (clear(&self.cache), clear(&self.parts));
         Ok(texts? & parts? & journal)
     }
 }

@@ -129,7 +129,7 @@ impl Bodies {
     }
 
     pub(super) fn news(&self, WhatIsNew { shard, since }: WhatIsNew) -> Option<News> {
-        let ward = self.ward(shard).filter(|_| self.is_indexed(shard))?;
+        let ward = self.is_indexed(shard).then(|| self.ward(shard))?;
         let marks = ward.marks.lock();
         let ((end, gains), is_filled) = (marks.gains.since(since), marks.is_filled);
         Some(News {
@@ -144,7 +144,7 @@ impl Bodies {
         let (origin, seq) = (borrow.origin, borrow.seq);
         let wanted: Vec<Name> = postcard::from_bytes(&borrow.wanted).ok()?;
         {
-            let ward = self.ward(origin.shard)?;
+            let ward = self.ward(origin.shard);
             let mut marks = ward.marks.lock();
             let asked_to = &mut marks.of(origin.group).asked_to;
             *asked_to = seq.max(*asked_to);
@@ -207,7 +207,7 @@ impl Bodies {
         let size_bytes: usize = sizes.map(|it| it as usize).sum();
         let is_sure = || self.is_in(origin.epoch) && self.is_indexed(origin.shard);
         (size_bytes <= REQUEST_BYTES && is_sure()).then_some(())?;
-        let read = read(&self.shelves(origin.shard).ok()?);
+        let read = read(&self.shelves(origin.shard));
         is_sure().then_some(read)
     }
 }

@@ -13,7 +13,7 @@
 //!
 //! A shard's go when an [`epoch`] may have lost its entries, and all when the node is [`leaving`].
 //!
-//! Safety: the cache changes with the log, in [`Observer::applied`]. Any other way in takes a
+//! Safety: the cache changes with the log, in the [`hooks`]. Any other way in takes a
 //! ticket, checks the post's state, and is refused if the post was erased meanwhile. The only way
 //! out is the [`door`](crate::door).
 
@@ -28,6 +28,7 @@ mod fetch;
 mod forgone;
 mod handover;
 mod holders;
+mod hooks;
 mod intake;
 mod journal;
 mod keeping;
@@ -52,6 +53,7 @@ mod room;
 mod share;
 mod shelved;
 mod stalled;
+mod stand_ins;
 mod stock;
 mod stopping;
 mod sweep;
@@ -66,15 +68,14 @@ mod whereabouts;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hearth_core::GroupId;
 use hearth_core::wire::Problem;
-use hearth_replica::machine::Applied;
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::bodies::{BodyCache, Shelf};
+use hearth_store::disk::Disk;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -97,8 +98,7 @@ use self::ward::Ward;
 use crate::Config;
 use crate::door::Shown;
 use crate::node::orders::IsPurged;
-use crate::node::proposal::Intake;
-use crate::node::{Node, Observer, Request};
+use crate::node::{Node, Request};
 use crate::turns::{Line, Turns};
 
 /// How often the cache's disk work is done, and late bodies are seen to. A body that is erased
@@ -113,6 +113,8 @@ pub(crate) struct Bodies {
     cache: BodyCache,
     /// The same for the parts of attachments.
     parts: BodyCache,
+    /// The folder of the records, the journal and the marks.
+    folder: Arc<dyn Disk>,
     journal: Arc<Journal>,
     _writer: journal::Writer,
     receipts: Arc<ahead::Receipts>,
@@ -137,8 +139,8 @@ pub(crate) struct Bodies {
     caught_up: CaughtUp,
     /// How many purges the records have been cleared of, and the parts.
     purges_done: watch::Sender<[usize; 2]>,
-    /// The catalog's revision at which the node was last told to erase its bodies, or 0.
-    left_at: AtomicU64,
+    departure: leaving::Departure,
+    stand_ins: stand_ins::StandIns,
     erasure: leaving::Erasure,
     /// What it takes to start a new ward's tasks from any thread.
     tasks: (Weak<Self>, Handle),
@@ -159,17 +161,20 @@ impl Bodies {
     pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
         let descriptors = crate::node::descriptors();
         let folder = node.data().folder("bodies")?;
-        let parts = folder.folder("parts")?;
+        let cache = BodyCache::open(folder.clone(), descriptors / 4)?;
+        let parts = BodyCache::open(folder.folder("parts")?, descriptors / 8)?;
         let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
         let (journal, parcels) = Journal::open(&folder)?;
         let transit = Transit::new(journal.clone(), &parcels);
         let writer = journal.start(node.clone())?;
         let bodies = Arc::new_cyclic(|this| Self {
             node: node.clone(),
-            cache: BodyCache::new(folder).with_file_limit(descriptors / 4),
-            parts: BodyCache::new(parts).with_file_limit(descriptors / 8),
+            cache,
+            parts,
+            folder: folder.clone(),
             epoch,
-            left_at: AtomicU64::new(0),
+            departure: Default::default(),
+            stand_ins: Default::default(),
             erasure: Default::default(),
             transit,
             journal,
@@ -192,20 +197,25 @@ impl Bodies {
             tasks: (this.clone(), Handle::current()),
             holders: Arc::default(),
         });
-        // Only shelves that are open have their files read.
-        let shards = [bodies.cache.open_all()?, bodies.parts.open_all()?].concat();
-        for shard in shards {
-            let ward = bodies.open_ward(shard)?;
+        let shards = [
+            bodies.cache.shards(),
+            bodies.parts.shards(),
+            ward::marked(&*folder)?,
+        ];
+        for shard in BTreeSet::from_iter(shards.concat()) {
+            let mut ward = Ward::open(folder.clone(), shard, bodies.shelves(shard));
             if !node.had_log(shard) {
-                ward.void()?;
+                ward.forget()?;
             } else if !node.was_only_restarted {
                 ward.doubt()?;
             }
+            bodies.add_ward(ward);
         }
         tokio::spawn(bodies.clone().keep_catching_up());
         tokio::spawn(bodies.clone().keep_to_the_epoch());
         tokio::spawn(bodies.clone().keep_erasing_while_stalled());
         tokio::spawn(bodies.clone().keep_letting_go());
+        tokio::spawn(bodies.clone().keep_finding_stand_ins());
         tokio::spawn(bodies.clone().keep_within(room::Limits::of(config)));
         bodies.take_texts_ahead();
         bodies.serve_peers();
@@ -232,6 +242,7 @@ impl Bodies {
         self.serve(|this, ask| ready(this.list_evicted(ask)));
         self.serve(|this, ask| ready(this.list_pins(ask)));
         self.serve(|this, ask| ready(this.news(ask)));
+        self.serve(|this, stand_ins::WhatIsServed| ready(this.list_served()));
         detour::serve(self.node.peers());
         whereabouts::start(&self.node, self.holders.offered.clone());
     }
@@ -255,27 +266,27 @@ impl Bodies {
         (self.node.peers()).on_request(move |from, request| answer(this.clone(), from, request));
     }
 
-    /// A shard's ward. If its folders cannot be read, the node stops.
-    fn ward(&self, shard: ShardId) -> Option<Arc<Ward>> {
-        self.open_ward(shard).map_err(|error| self.fail(error)).ok()
+    /// A shard's ward. This touches no disk, since all that had files were opened at the start.
+    fn ward(&self, shard: ShardId) -> Arc<Ward> {
+        let known = self.wards.read().get(&shard).cloned();
+        known.unwrap_or_else(|| {
+            self.add_ward(Ward::new(self.folder.clone(), shard, self.shelves(shard)))
+        })
     }
 
-    fn open_ward(&self, shard: ShardId) -> io::Result<Arc<Ward>> {
-        if let Some(ward) = self.wards.read().get(&shard) {
-            return Ok(ward.clone());
-        }
-        let (folder, shelves) = (self.node.data().folder("bodies")?, self.shelves(shard)?);
-        let open = || {
-            let (ward, (this, runtime)) =
-                (Arc::new(Ward::open(folder, shard, shelves)), &self.tasks);
+    /// Starts a ward's tasks, unless its shard has one by now.
+    fn add_ward(&self, ward: Ward) -> Arc<Ward> {
+        let (mut wards, (this, runtime)) = (self.wards.write(), &self.tasks);
+        let place = wards.entry(ward.shard).or_insert_with(|| {
+            let ward = Arc::new(ward);
             if let Some(this) = this.upgrade() {
                 runtime.spawn(this.clone().keep_sweeping(ward.clone()));
                 runtime.spawn(this.clone().keep_mending(ward.clone()));
                 runtime.spawn(this.keep_storing(ward.clone()));
             }
             ward
-        };
-        Ok(self.wards.write().entry(shard).or_insert_with(open).clone())
+        });
+        place.clone()
     }
 
     fn wards(&self) -> Vec<Arc<Ward>> {
@@ -309,89 +320,43 @@ impl Bodies {
     }
 
     /// A shard's shelf of records, and its shelf of parts.
-    fn shelves(&self, shard: ShardId) -> io::Result<[Arc<Shelf>; 2]> {
-        Ok([self.cache.shelf(shard)?, self.parts.shelf(shard)?])
+    fn shelves(&self, shard: ShardId) -> [Arc<Shelf>; 2] {
+        [self.cache.shelf(shard), self.parts.shelf(shard)]
     }
 
     /// Whether anything of a shard may be cached here.
     pub(crate) fn has_any(&self, shard: ShardId) -> bool {
-        !(self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_empty()))
+        !self.shelves(shard).iter().all(|it| it.is_empty())
     }
 
     /// Whether a shard's files have all been read. Until then a miss proves nothing.
     pub(crate) fn is_indexed(&self, shard: ShardId) -> bool {
-        (self.shelves(shard)).is_ok_and(|shelves| shelves.iter().all(|it| it.is_indexed()))
+        self.shelves(shard).iter().all(|it| it.is_indexed())
     }
 
     /// Gives up the bodies of some shards, durably, with those that are on their way. The shelves' files are
     /// overwritten later. Says whether the journal's copies could be.
     fn discard(&self, goes: impl Fn(ShardId) -> bool) -> io::Result<bool> {
         // A command that is being applied has now put its bodies.
-        let is_erased = self.transit.erase(|it| goes(it.address.shard));
-        self.transit.lock().retracted = Default::default();
+        let mut waiting = self.transit.lock();
+        waiting.forget_all(|_, it| goes(it.address.shard));
+        waiting.retracted = Default::default();
+        drop(waiting);
         self.flights.clear();
-        let shards = BTreeSet::from_iter([self.cache.open_all()?, self.parts.open_all()?].concat());
-        let mut shards = shards.into_iter().filter(|it| goes(*it));
-        shards.try_for_each(|shard| self.give_up(&*self.open_ward(shard)?))?;
+        let wards = Vec::from_iter(self.wards().into_iter().filter(|it| goes(it.shard)));
+        // Each cache's own loop now sees to them too, in case the other's disk hangs.
+        (wards.iter()).for_each(|ward| self.in_memory(ward.shard, |it| it.give_up()));
+        self.transit.erase(|it| goes(it.address.shard));
+        let is_erased = self.journal.settle();
+        for ward in wards {
+            ward.remove_void_file()?;
+            ward.shelves().iter().try_for_each(|it| it.secure())?;
+        }
         Ok(is_erased)
     }
 
     fn fail(&self, error: io::Error) {
         self.node
             .fail(format!("cannot erase from the body cache: {error}"));
-    }
-}
-
-impl Observer for Bodies {
-    fn applied(&self, shard: ShardId, applied: &Applied) {
-        if let Some(ward) = self.ward(shard) {
-            self.follow(&ward, applied);
-        }
-    }
-
-    fn replayed(&self, shard: ShardId, applied: &Applied) {
-        self.applied(shard, applied);
-    }
-
-    fn intake(&self, shard: ShardId, _: &Applied) -> Option<Intake> {
-        let voters = self.node.voters_of(shard);
-        Some(Intake { voters })
-    }
-
-    fn confirmed(&self, shard: ShardId) {
-        if !self.caught_up.has(shard)
-            && let Some(ward) = self.ward(shard)
-        {
-            ward.marks.lock().is_level = true;
-            ward.to_sweep.notify_one();
-        }
-        self.caught_up.add(shard);
-    }
-
-    fn before_replace(&self, shard: ShardId) -> io::Result<()> {
-        self.caught_up.remove(shard);
-        self.open_ward(shard)?.void()
-    }
-
-    fn before_leave(&self, shard: ShardId) -> io::Result<()> {
-        self.caught_up.remove(shard);
-        self.give_up(&*self.open_ward(shard)?)
-    }
-
-    fn rewinding(&self, shard: ShardId) {
-        self.caught_up.remove(shard);
-        match self.open_ward(shard) {
-            Ok(ward) => {
-                // A body on its way in may have been checked against the old state.
-                ward.void_tickets();
-                ward.marks.lock().rewind();
-            }
-            Err(error) => self.fail(error),
-        }
-    }
-
-    fn replaced(&self, shard: ShardId) {
-        self.before_replace(shard)
-            .unwrap_or_else(|error| self.fail(error));
     }
 }

@@ -121,11 +121,11 @@ impl Bodies {
     pub(super) fn awaited(&self, catalog: &Catalog, shard: ShardId) -> Option<Option<u64>> {
         let version = catalog.placements().get(&shard)?.version;
         let lent_at = (!catalog.lenders(shard).is_empty()).then_some(version);
-        let is_filled = || self.ward(shard).is_some_and(|it| it.marks.lock().is_filled);
+        let is_filled = || self.ward(shard).marks.lock().is_filled;
         (self.is_replica(catalog, shard) && (lent_at.is_some() || !is_filled())).then_some(lent_at)
     }
 
     fn mended(&self, shard: ShardId, lent_at: Option<u64>) -> Option<Mended> {
-        self.ward(shard)?.mended_for(lent_at)
+        self.ward(shard).mended_for(lent_at)
     }
 }

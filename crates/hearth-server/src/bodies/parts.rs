@@ -8,7 +8,7 @@
 //! found only through the record.
 
 use hearth_core::{Content, EditId, limits};
-use hearth_store::bodies::Shelf;
+use hearth_store::bodies::{Shelf, ShelfMemory};
 
 use super::Shown;
 
@@ -42,7 +42,7 @@ pub(super) fn ids(post: &EditId) -> impl Iterator<Item = EditId> {
 }
 
 /// Whether a post may have any part on a shelf.
-pub(super) fn may_have(shelf: &Shelf, post: &EditId) -> bool {
+pub(super) fn may_have(shelf: &ShelfMemory, post: &EditId) -> bool {
     !shelf.is_empty() && (!shelf.is_indexed() || ids(post).any(|id| shelf.has(&id)))
 }
 

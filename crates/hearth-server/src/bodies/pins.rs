@@ -54,9 +54,7 @@ impl Bodies {
         &self,
         WhatIsPinned(shard, versions): WhatIsPinned,
     ) -> Vec<Option<Vec<Content>>> {
-        let Some(ward) = self.ward(shard) else {
-            return Vec::new();
-        };
+        let ward = self.ward(shard);
         let marks = ward.marks.lock();
         versions.iter().map(|it| marks.pins.of(it)).collect()
     }

@@ -89,9 +89,14 @@ impl Bodies {
         drop(self.transit.lock());
         if !has_parts {
             self.transit.erase(|it| purged.contains_key(&it.post));
+            self.journal.settle();
         }
-        let erase = [Shelf::erase, super::parts::erase][number];
-        for shelf in cache.all()? {
+        let erase: fn(&Shelf, &EditId) = match has_parts {
+            true => super::parts::erase,
+            false => |shelf, post| shelf.erase(post),
+        };
+        cache.open_all()?;
+        for shelf in cache.all() {
             purged.keys().for_each(|post| erase(&shelf, post));
         }
         cache.settle()?;

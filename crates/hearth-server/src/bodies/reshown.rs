@@ -56,7 +56,7 @@ impl Bodies {
     }
 
     async fn recall_holes(self: &Arc<Self>, origin: Origin, pass: Pass) -> Option<()> {
-        let (ward, owner) = (self.ward(origin.shard)?, pass.author);
+        let (ward, owner) = (self.ward(origin.shard), pass.author);
         let has_gone = move |this: &Self| {
             let group = this.node.machine().group(origin.shard, origin.group).ok()?;
             let (_, member) = access::own_row(&group, &pass).ok()??;

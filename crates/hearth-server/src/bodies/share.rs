@@ -158,9 +158,7 @@ impl Bodies {
         origin: Origin,
         bodies: Vec<(Shown, Blob)>,
     ) -> Taken {
-        let Some(ward) = self.ward(origin.shard) else {
-            return Taken::Away;
-        };
+        let ward = self.ward(origin.shard);
         let has_parts = bodies.iter().any(|it| it.0.part.is_some());
         let receipt = Receipt {
             run: self.run,
@@ -184,7 +182,7 @@ impl Bodies {
     }
 
     pub(super) async fn honour(self: Arc<Self>, receipt: Receipt) -> bool {
-        let Some(ward) = self.ward(receipt.shard).filter(|_| receipt.run == self.run) else {
+        let Some(ward) = (receipt.run == self.run).then(|| self.ward(receipt.shard)) else {
             return false;
         };
         timeout(

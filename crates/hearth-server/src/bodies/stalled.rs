@@ -106,7 +106,7 @@ impl Bodies {
         let applied = horizon.await?.map(|it| it.applied);
         if watch.applied.replace(applied) == Some(applied) {
             // Its own state lets in a late copy of what an earlier round has erased.
-            let (end, gains) = self.ward(shard)?.marks.lock().gains.since(watch.gains);
+            let (end, gains) = self.ward(shard).marks.lock().gains.since(watch.gains);
             watch.gains = Some(end);
             if gains.is_none_or(|it| !it.is_empty()) {
                 watch.read_to.clear();
@@ -160,7 +160,7 @@ impl Bodies {
     /// The entry up to which the cache holds nothing outdated.
     fn swept_to(&self, shard: ShardId, group: GroupId) -> Option<Seq> {
         let head = self.head_of(shard, group).unwrap_or(0);
-        let unswept = self.ward(shard)?.marks.lock().of(group).unswept.min();
+        let unswept = self.ward(shard).marks.lock().of(group).unswept.min();
         Some(unswept.map_or(head, |first| head.min(first - 1)))
     }
 
@@ -192,7 +192,7 @@ impl Bodies {
 
     fn erase_listed(&self, shard: ShardId, epoch: u32, news: Vec<Outdated>) -> Option<()> {
         self.doubt_waiting(&news);
-        let ward = self.ward(shard)?;
+        let ward = self.ward(shard);
         let [records, files] = ward.shelves();
         // Until then a record that is not found may be the current one.
         self.is_indexed(shard).then_some(())?;
@@ -264,7 +264,7 @@ impl Bodies {
         let touched = |entry| touched(entry).filter(|post| *post != entry.id);
         let posts = Vec::from_iter(log.entries().iter().filter_map(touched));
         let kept = self.door(shard, group).ok()?.kept(&posts)?;
-        let ward = self.ward(shard)?;
+        let ward = self.ward(shard);
         let with_parts = |post: EditId, shown: Shown| {
             let record = ward.records.get_soon(&post).ok().flatten();
             let record = record.filter(|it| shown.matches(it));

@@ -18,7 +18,7 @@ struct OfShard<'a> {
     shard: ShardId,
     group: GroupId,
     epoch: u32,
-    records: Option<Arc<Shelf>>,
+    records: Arc<Shelf>,
     /// Whether a body is here that the disk did not give in time.
     is_late: Cell<bool>,
 }
@@ -57,7 +57,7 @@ impl Bodies {
             shard,
             group: id,
             epoch: catalog.epoch() as u32,
-            records: self.cache.shelf(shard).ok(),
+            records: self.cache.shelf(shard),
             is_late: Cell::new(false),
         };
         Door::open(shard, id, group, catalog, stock)
@@ -69,15 +69,14 @@ impl Stock for OfShard<'_> {
         self.bodies.is_caught_up(self.shard)
             && self.bodies.is_in(self.epoch)
             && !self.is_late.get()
-            && self.bodies.secured.hung() == 0
+            && !self.bodies.hangs()
     }
 
     fn is_clean_from(&self, seq: Seq) -> bool {
-        self.bodies.ward(self.shard).is_some_and(|ward| {
-            let marks = ward.marks.lock();
-            let mark = marks.groups.get(&self.group);
-            marks.is_surveyed && mark.is_some_and(|it| it.is_clean_from(seq))
-        })
+        let ward = self.bodies.ward(self.shard);
+        let marks = ward.marks.lock();
+        let mark = marks.groups.get(&self.group);
+        marks.is_surveyed && mark.is_some_and(|it| it.is_clean_from(seq))
     }
 
     fn in_transit(&self, edits: &mut dyn Iterator<Item = &EditId>) -> Vec<Option<(Blob, bool)>> {
@@ -85,15 +84,12 @@ impl Stock for OfShard<'_> {
     }
 
     fn records(&self, posts: &[&EditId]) -> Vec<Option<Bytes>> {
-        let Some(shelf) = &self.records else {
-            return vec![None; posts.len()];
-        };
-        let read = shelf.get_all_soon(posts).into_iter();
+        let read = self.records.get_all_soon(posts).into_iter();
         read.map(|it| self.unless_late(it)).collect()
     }
 
     fn part(&self, post: &EditId, place: u8) -> Option<Bytes> {
-        let shelf = self.bodies.parts.shelf(self.shard).ok()?;
+        let shelf = self.bodies.parts.shelf(self.shard);
         self.unless_late(shelf.get_soon(&parts::part_id(post, place)))
     }
 }

@@ -7,7 +7,6 @@
 //! A cache with no marks may also hold bodies whose posts are in no log here. So the sweeper lists the
 //! shelves first, and in the end erases what no entry has accounted for. The cache is then *sifted*.
 
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -74,14 +73,6 @@ impl Bodies {
         }
     }
 
-    /// Gives up a shard's cache, durably.
-    pub(super) fn give_up(&self, ward: &Ward) -> io::Result<()> {
-        ward.shelves()
-            .iter()
-            .try_for_each(|shelf| shelf.discard())?;
-        ward.void()
-    }
-
     /// Moves each group's mark on to its head, and gives the groups for which that cannot be done.
     /// Marks that are of another log than a level state's are voided.
     fn move_marks_on(&self, ward: &Ward, round: u64, is_level: bool) -> Option<Vec<GroupId>> {
@@ -104,9 +95,9 @@ impl Bodies {
         };
         groups.retain(|group| move_on(*group).is_none());
         // A body on its way in may have been checked before an entry that the marks have just passed.
-        ward.void_tickets();
+        self.in_memory(ward.shard, |it| it.void_tickets());
         if is_foreign && is_level {
-            ward.void().unwrap_or_else(|error| self.fail(error));
+            self.in_memory(ward.shard, |it| it.void());
         }
         Some(groups)
     }
@@ -143,11 +134,8 @@ impl Sweeper {
         let (is_here, horizon) = look.await?;
         // The node lost its log, or stopped between losing the shard and giving up its cache.
         if !is_here && bodies.has_any(shard) && bodies.is_placed_elsewhere(shard).await {
-            let give_up = |this: &Bodies, ward: &Ward, round| {
-                drop(ward.marks_in(round)?);
-                this.give_up(ward).map_err(|error| this.fail(error)).ok()
-            };
-            self.read(give_up).await;
+            drop(self.ward.marks_in(self.round)?);
+            bodies.in_memory(shard, |it| it.give_up());
         }
         let horizon = horizon?;
         self.goal = self.goal.min(horizon.leader_last.unwrap_or(u64::MAX));

@@ -156,7 +156,7 @@ impl Bodies {
 
     pub(super) async fn tell_synced(self: Arc<Self>, question: AreSynced) -> Option<Vec<bool>> {
         let counts = || self.takes_shares(question.shard) && self.is_in(question.epoch);
-        let ward = counts().then(|| self.ward(question.shard))??;
+        let ward = counts().then(|| self.ward(question.shard))?;
         let answers = timeout(ANSWER_WAIT, self.sync_texts(&ward, &question.texts)).await;
         answers.ok().filter(|_| counts())
     }

@@ -63,7 +63,10 @@ impl Unwritten {
 
 impl Bodies {
     pub(super) fn start_tending(self: &Arc<Self>) {
-        self.repeat(|this| this.tend(&this.cache));
+        self.repeat(|this| {
+            (this.wards().iter()).try_for_each(|it| it.remove_void_file())?;
+            this.tend(&this.cache)
+        });
         self.repeat(Self::sync_shelved);
         self.repeat(|this| {
             this.release_erased();
@@ -133,7 +136,7 @@ impl Bodies {
     fn tend(&self, cache: &BodyCache) -> io::Result<Duration> {
         let has_more = cache.tend()?;
         for shard in cache.take_damaged() {
-            self.open_ward(shard)?.void()?;
+            self.in_memory(shard, |it| it.void());
         }
         Ok(TEND_PERIOD * u32::from(!has_more))
     }

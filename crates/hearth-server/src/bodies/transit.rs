@@ -43,7 +43,7 @@ pub(super) const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>();
 const LATE: Duration = Duration::from_millis(400);
 
 pub(super) struct Transit {
-    waiting: Mutex<Waiting>,
+    pub(super) waiting: Mutex<Waiting>,
     /// The shelved texts that have been looked at. Where both are held, it is taken before `waiting`.
     pub(super) unsynced: Mutex<Unsynced>,
     pub(super) arrivals: Notify,
@@ -210,15 +210,12 @@ impl Transit {
         edits.map(body).collect()
     }
 
-    /// Lets go of some texts wherever they are, and overwrites their copies, durably. Says whether it could.
-    pub(super) fn erase(&self, goes: impl Fn(&Held) -> bool) -> bool {
+    /// Lets go of some texts wherever they are. This may wait for the disk of texts.
+    pub(super) fn erase(&self, goes: impl Fn(&Held) -> bool) {
         let (mut unsynced, mut waiting) = (self.unsynced.lock(), self.lock());
         unsynced.gather(&mut waiting);
         waiting.release(unsynced.take(&goes).collect());
         waiting.forget_all(|_, held| goes(held));
-        let journal = waiting.journal.clone();
-        drop((waiting, unsynced));
-        journal.settle()
     }
 }
 
@@ -341,22 +338,28 @@ impl Bodies {
         let shards_where = |holds: &dyn Fn(ShardId, Route) -> bool| {
             Vec::from_iter(routes.iter().filter(|it| holds(it.0, it.1)).map(|it| it.0))
         };
-        let keeps = |shard| self.is_in(epoch) && self.takes_shares(shard);
         let leaderless = shards_where(&|_, route| route.leader.is_none());
         let mut waiting = self.transit.lock();
-        let is_crowded = waiting.by_edit.len() >= STALLED_TEXTS;
-        let mut refused = shards_where(&|shard, route| match route.waits_for_room {
-            true => !keeps(shard) || is_crowded,
-            false => !keeps(shard) || route.lags && !self.is_caught_up(shard),
-        });
         // A purge, an epoch or an order to leave that comes after these looks finds the texts.
-        let catalog = self.node.catalog();
+        let (catalog, may_cache) = (self.node.catalog(), self.is_in(epoch) && !self.has_left());
+        let has_few = waiting.by_edit.len() < STALLED_TEXTS;
+        let kept = shards_where(&|shard, route| {
+            let keeps_up = match route.waits_for_room {
+                true => has_few,
+                false => !route.lags || self.is_caught_up(shard),
+            };
+            may_cache && keeps_up && self.takes_shares(shard)
+        });
+        // A lender promises nothing, but may be sent the only copy.
+        let lends =
+            |shard| may_cache && has_few && catalog.lenders(shard).contains(&self.node.id());
         let is_wanted = |it: &Held| {
-            !refused.contains(&it.address.shard) && !catalog.orders().purged.contains_key(&it.post)
+            (kept.contains(&it.address.shard) || lends(it.address.shard))
+                && !catalog.orders().purged.contains_key(&it.post)
         };
-        let unfit = waiting.receive(parcels, &leaderless, is_wanted);
-        refused.extend(unfit);
+        let mut refused = waiting.receive(parcels, &leaderless, is_wanted);
         drop(waiting);
+        refused.extend(shards.iter().filter(|it| !kept.contains(it)));
         self.transit.arrivals.notify_waiters();
         refused
     }
@@ -413,7 +416,7 @@ mod tests {
             while receive(&transit, group, false, &[0; 60_000]).is_some() {}
         }
         assert!((0..500).all(|_| receive(&transit, 200, true, &[0; 60_000]).is_some()));
-        assert!(transit.erase(|_| true));
+        transit.erase(|_| true);
         let room = &transit.lock().room;
         assert!(room.size_bytes + room.leaderless_bytes == 0 && room.group_bytes.is_empty());
     }

@@ -8,6 +8,8 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use hearth_core::GroupId;
@@ -27,6 +29,7 @@ use super::pins::Pins;
 
 /// How often the marks are stored. A start sweeps the entries of this long again.
 const STORE_PERIOD: Duration = Duration::from_secs(30);
+const EARLIER_NOTES: [&str; 4] = ["filled", "handed-on", "unsifted", "doubts"];
 
 /// All that a node has of one shard's bodies.
 pub(super) struct Ward {
@@ -48,6 +51,8 @@ pub(super) struct Ward {
     disk: Arc<dyn Disk>,
     /// What the file holds. The lock is held while that changes.
     stored: Mutex<Option<Stored>>,
+    /// Whether that is void, and has yet to be removed.
+    pub(super) is_file_void: AtomicBool,
 }
 
 /// A sync that has succeeded.
@@ -70,13 +75,32 @@ struct Stored {
 }
 
 impl Ward {
-    /// Nothing may have been written to the shelves since they were opened.
-    pub(super) fn open(
+    /// That of a shard which has no files. This touches no disk.
+    pub(super) fn new(
         disk: Arc<dyn Disk>,
         shard: ShardId,
         [records, parts]: [Arc<Shelf>; 2],
     ) -> Self {
-        let is_whole = |it: &Stored| records.covers(&it.extents[0]) && parts.covers(&it.extents[1]);
+        Self {
+            shard,
+            records,
+            parts,
+            marks: Mutex::default(),
+            mended: Mutex::default(),
+            tried: watch::Sender::new(Instant::now()),
+            synced: Default::default(),
+            to_sweep: Notify::new(),
+            to_mend: Notify::new(),
+            turns: Default::default(),
+            disk,
+            stored: Mutex::default(),
+            is_file_void: false.into(),
+        }
+    }
+
+    /// Nothing may have been written to the shelves since they were opened.
+    pub(super) fn open(disk: Arc<dyn Disk>, shard: ShardId, shelves: [Arc<Shelf>; 2]) -> Self {
+        let is_whole = |it: &Stored| shelves.iter().zip(&it.extents).all(|(a, b)| a.covers(b));
         let stored = read(&*disk, &file_name(shard)).filter(is_whole);
         let mut marks = Marks::default();
         match stored.clone() {
@@ -93,18 +117,9 @@ impl Ward {
         marks.ask_again(None);
         (marks.groups.values_mut()).for_each(|it| it.inherited = it.seq);
         Self {
-            shard,
-            records,
-            parts,
             marks: Mutex::new(marks),
-            mended: Mutex::default(),
-            tried: watch::Sender::new(Instant::now()),
-            synced: Default::default(),
-            to_sweep: Notify::new(),
-            to_mend: Notify::new(),
-            turns: Default::default(),
-            disk,
             stored: Mutex::new(stored),
+            ..Self::new(disk, shard, shelves)
         }
     }
 
@@ -121,26 +136,28 @@ impl Ward {
         Some(self.marks.lock()).filter(|marks| marks.round == round)
     }
 
-    pub(super) fn void_tickets(&self) {
-        self.records.void_tickets();
-        self.parts.void_tickets();
+    /// Forgets the marks, durably. That needs no room on the disk.
+    pub(super) fn forget(&mut self) -> io::Result<()> {
+        self.marks.get_mut().void();
+        *self.is_file_void.get_mut() = true;
+        self.remove_void_file()
     }
 
-    /// Forgets the marks, durably. That needs no room on the disk.
-    pub(super) fn void(&self) -> io::Result<()> {
+    /// Removes the file, durably, if the marks have been [voided](super::hooks::Follower::void).
+    pub(super) fn remove_void_file(&self) -> io::Result<()> {
         let mut stored = self.stored.lock();
-        // A body on its way in may have been checked against the old state.
-        self.void_tickets();
-        self.marks.lock().void();
-        *stored = None;
-        remove(&*self.disk, self.shard)
+        if self.is_file_void.swap(false, SeqCst) {
+            *stored = None;
+            remove(&*self.disk, self.shard)?;
+        }
+        Ok(())
     }
 
     /// Has the cache filled anew, durably, since it may be an old image that lacks texts which it helped to save.
-    pub(super) fn doubt(&self) -> io::Result<()> {
-        let (mut stored, mut marks) = (self.stored.lock(), self.marks.lock());
+    pub(super) fn doubt(&mut self) -> io::Result<()> {
+        let marks = self.marks.get_mut();
         marks.was_filled = std::mem::take(&mut marks.is_filled);
-        match stored.take_if(|it| std::mem::take(&mut it.is_filled)) {
+        match (self.stored.get_mut()).take_if(|it| std::mem::take(&mut it.is_filled)) {
             Some(unfilled) => (self.write(&unfilled)).or_else(|_| remove(&*self.disk, self.shard)),
             None => Ok(()),
         }
@@ -175,6 +192,7 @@ impl Ward {
                 return Ok(false);
             }
         }
+        self.remove_void_file()?;
         let mut stored = self.stored.lock();
         if self.marks_in(round).is_none() {
             return Ok(false);
@@ -201,6 +219,15 @@ fn file_name(shard: ShardId) -> String {
     format!("marks-{shard}")
 }
 
+/// The shards that have marks on the disk, or the notes that came before those.
+pub(super) fn marked(disk: &dyn Disk) -> io::Result<Vec<ShardId>> {
+    let shard = |name: String| {
+        let (kind, number) = name.rsplit_once('-')?;
+        (kind == "marks" || EARLIER_NOTES.contains(&kind)).then_some(ShardId(number.parse().ok()?))
+    };
+    Ok(disk.list()?.into_iter().filter_map(shard).collect())
+}
+
 fn read(disk: &dyn Disk, name: &str) -> Option<Stored> {
     let file = disk.open(name).ok()?;
     let mut bytes = vec![0; file.size_bytes().ok()? as usize];
@@ -222,7 +249,7 @@ fn remove(disk: &dyn Disk, shard: ShardId) -> io::Result<()> {
 /// cache filled. A whole sweep does all that the others asked for.
 fn take_earlier_notes(disk: &dyn Disk, shard: ShardId) -> bool {
     let take = |name| disk.remove(&format!("{name}-{shard}")).is_ok();
-    let [is_filled, is_handed_on, ..] = ["filled", "handed-on", "unsifted", "doubts"].map(take);
+    let [is_filled, is_handed_on, ..] = EARLIER_NOTES.map(take);
     is_filled || is_handed_on
 }
 

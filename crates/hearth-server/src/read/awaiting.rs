@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
+use super::fresh::Asked;
 use super::listing::{AT_ONCE, EXAMINED, PATIENCE, ask};
 use crate::pass::Asker;
 use crate::turns::Line;
@@ -85,7 +86,13 @@ impl Survey {
         let end = (ids.len() < EXAMINED).then(|| ids.last().map(|it| it.0).or(self.last));
         ids.retain(|(id, _)| Some(*id) > self.last);
         let look = |(group, _)| async move {
-            let read = ask(replicas, GetGroup { group }, &Asker::Operator, line);
+            let read = ask(
+                replicas,
+                GetGroup { group },
+                &Asker::Operator,
+                line,
+                Asked::now(),
+            );
             let read = tokio::time::timeout(PATIENCE / 2, read).await;
             (group, read.ok().and_then(|it| it.ok()?.core.seal))
         };

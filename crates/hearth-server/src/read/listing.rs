@@ -3,7 +3,11 @@
 //! No list of them is kept. Each group is asked, as anyone could ask it, so one that has just turned
 //! private is not named. A call looks at a bounded number. Its cursor is a place among the first four
 //! bytes of ids, which no founding can shift, and not a whole id, which might be a private group's.
+//!
+//! Every call moves the cursor, since it waits for its first group however many logs that has. A group that cannot be
+//! read is passed, and the reply says so.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +18,9 @@ use hearth_core::wire::call::{
 };
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{GroupId, Seq, text};
+use hearth_replica::ShardId;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Replicas;
 use super::fresh::Asked;
@@ -25,8 +32,23 @@ use crate::turns::Line;
 pub(super) const EXAMINED: usize = 500;
 /// How many of them at a time.
 pub(super) const AT_ONCE: usize = 16;
-/// How long it goes on, so that shards without a majority cannot hold it up.
+/// How long it goes on after the first.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// A shard is silent if it leaves one question unanswered for this long. One that is only busy says `stale` sooner.
+const SILENCE: Duration = Duration::from_secs(6);
+
+/// The reads of one call.
+struct Search<'a> {
+    replicas: &'a Arc<Replicas>,
+    line: Line<'a>,
+    /// One confirmation of a shard serves for all its logs.
+    asked: Asked,
+    /// These are asked nothing more.
+    silent: Mutex<BTreeSet<Option<ShardId>>>,
+}
+
+/// A log, and what reading it came to.
+type Read = (GroupId, Result<Group, Problem>);
 
 #[expect(
     clippy::indexing_slicing,
@@ -45,6 +67,12 @@ pub(super) async fn groups(
     let query = text::fold(list.query.as_deref().unwrap_or_default());
     let mut first = GroupId([0; 20]);
     first.0[..4].copy_from_slice(&from.to_be_bytes());
+    let search = &Search {
+        replicas,
+        line,
+        asked: Asked::now(),
+        silent: Mutex::default(),
+    };
     let (ids, confirmed) = replicas.groups(first, EXAMINED + 1).await;
     let (places, mut examined) = (Vec::from_iter(ids.iter().map(|(id, _)| place(id))), 0);
     let mut found = Groups {
@@ -53,46 +81,36 @@ pub(super) async fn groups(
     };
 
     let look = |(id, is_suspended): (GroupId, bool)| async move {
-        let id = (list.own || !is_suspended).then_some(id)?;
-        let found = match list.own {
-            true => read_own(replicas, id, asker, line).await,
-            false => ask(replicas, GetGroup { group: id }, &Asker::Anyone, line).await,
-        };
-        let channels = match &found {
-            Ok(group) if list.own => own_channels(replicas, (id, group), asker, line).await,
-            _ => Vec::new(),
-        };
-        Some([vec![(id, found)], channels].concat())
+        match list.own {
+            true => search.own_logs(id, asker).await,
+            false if is_suspended => Vec::new(),
+            false => vec![(id, search.group(id, &Asker::Anyone).await)],
+        }
     };
-    let replies = stream::iter(ids).take(EXAMINED).map(look).buffered(AT_ONCE);
-    let mut replies = pin!(replies.take_until(tokio::time::sleep(PATIENCE)));
-    // No cursor can stand between groups that share a place.
-    let is_stuck = |examined| examined > 0 && places.get(examined) == places.first();
-    while (found.groups.len() < limit as usize || is_stuck(examined))
-        && let Some(reply) = replies.next().await
-    {
-        examined += 1;
-        for reply in reply.into_iter().flatten() {
-            match reply {
-                (group, Ok(Group { stale, core, .. })) => {
-                    found.stale |= stale;
-                    let texts = [&core.profile.name, &core.profile.about];
-                    if texts
-                        .iter()
-                        .any(|it| query.is_empty() || text::fold(it).contains(&query))
-                    {
-                        found.groups.push(ListedGroup {
-                            group,
-                            name: core.profile.name,
-                            about: core.profile.about,
-                            members: core.active,
-                            open: core.profile.open,
-                            approval: core.door.approval,
-                        });
-                    }
-                }
-                (_, Err(problem)) => found.stale |= !is_refusal(&problem),
+    let mut replies = pin!(stream::iter(ids).take(EXAMINED).map(look).buffered(AT_ONCE));
+    let mut deadline = None;
+    loop {
+        // No cursor can stand between groups that share a place.
+        let has_moved = places.get(examined) != places.first();
+        let reads = match has_moved {
+            true if found.groups.len() >= limit as usize => None,
+            true => {
+                let deadline = *deadline.get_or_insert(Instant::now() + PATIENCE);
+                timeout_at(deadline, replies.next()).await.ok().flatten()
             }
+            false => replies.next().await,
+        };
+        let Some(reads) = reads else { break };
+        examined += 1;
+        for (group, read) in reads {
+            let is_unsure = read
+                .as_ref()
+                .map_or_else(|it| !is_refusal(it), |it| it.stale);
+            match is_unsure && replicas.is_given_up(&group) {
+                true => found.given_up = true,
+                false => found.stale |= is_unsure,
+            }
+            (found.groups).extend(read.ok().and_then(|it| listed(group, it, &query)));
         }
     }
     let passed = places[..examined]
@@ -113,45 +131,81 @@ fn is_refusal(problem: &Problem) -> bool {
     matches!(problem.error, AuthRequired | Forbidden | NotFound)
 }
 
-/// A group that would list `asker` their posts. Its core is empty if they may no longer read it.
-async fn read_own(
-    replicas: &Arc<Replicas>,
-    group: GroupId,
-    asker: &Asker,
-    line: Line<'_>,
-) -> Result<Group, Problem> {
-    let no_posts = GetOwnPosts::after(group, Seq::MAX);
-    ask(replicas, no_posts, asker, line).await?;
-    match ask(replicas, GetGroup { group }, asker, line).await {
-        Err(problem) if is_refusal(&problem) => Ok(Group {
-            seq: 0,
-            stale: false,
-            core: Default::default(),
-        }),
-        read => read,
+/// A group as it is listed, if it matches the folded `query`.
+fn listed(group: GroupId, Group { core, .. }: Group, query: &str) -> Option<ListedGroup> {
+    let matches = |it: &String| query.is_empty() || text::fold(it).contains(query);
+    (matches(&core.profile.name) || matches(&core.profile.about)).then_some(())?;
+    Some(ListedGroup {
+        group,
+        name: core.profile.name,
+        about: core.profile.about,
+        members: core.active,
+        open: core.profile.open,
+        approval: core.door.approval,
+    })
+}
+
+impl Search<'_> {
+    /// A group and its private logs, which the catalog does not list, each as [`Self::own_log`] reads it.
+    async fn own_logs(&self, group: GroupId, asker: &Asker) -> Vec<Read> {
+        let logs_of = |it: &Group| Vec::from_iter(it.core.private_logs(group).map(|it| it.0.log()));
+        let mut reads = vec![(group, self.own_log(group, asker).await)];
+        let logs = match reads.first() {
+            Some((_, Ok(read))) if read.seq > 0 => logs_of(read),
+            Some((_, Ok(_))) => match self.group(group, &Asker::Operator).await {
+                Ok(whole) if !whole.stale => logs_of(&whole),
+                unsure => {
+                    reads.push((group, Err(unanswered())));
+                    unsure.as_ref().map(logs_of).unwrap_or_default()
+                }
+            },
+            _ => Vec::new(),
+        };
+        let read = |log| async move { (log, self.own_log(log, asker).await) };
+        let private = stream::iter(logs).map(read).buffered(AT_ONCE);
+        reads.extend(private.collect::<Vec<_>>().await);
+        reads
+    }
+
+    /// A log that would list `asker` their posts. Its core is empty if they may no longer read it.
+    async fn own_log(&self, log: GroupId, asker: &Asker) -> Result<Group, Problem> {
+        let no_posts = self
+            .ask(log, GetOwnPosts::after(log, Seq::MAX), asker)
+            .await?;
+        match self.group(log, asker).await {
+            Err(problem) if is_refusal(&problem) => Ok(Group {
+                seq: 0,
+                stale: no_posts.stale,
+                core: Default::default(),
+            }),
+            read => read,
+        }
+    }
+
+    async fn group(&self, group: GroupId, asker: &Asker) -> Result<Group, Problem> {
+        self.ask(group, GetGroup { group }, asker).await
+    }
+
+    async fn ask<M: Method>(
+        &self,
+        log: GroupId,
+        input: M,
+        asker: &Asker,
+    ) -> Result<M::Output, Problem> {
+        let shard = self.replicas.shard_of(&log);
+        if self.silent.lock().contains(&shard) {
+            return Err(unanswered());
+        }
+        let reply = ask(self.replicas, input, asker, self.line, self.asked);
+        timeout(SILENCE, reply).await.unwrap_or_else(|_| {
+            self.silent.lock().insert(shard);
+            Err(unanswered())
+        })
     }
 }
 
-/// The same for each of a group's private channels, which the catalog does not list.
-async fn own_channels(
-    replicas: &Arc<Replicas>,
-    (group, read): (GroupId, &Group),
-    asker: &Asker,
-    line: Line<'_>,
-) -> Vec<(GroupId, Result<Group, Problem>)> {
-    let logs_of = |it: &Group| Vec::from_iter(it.core.private_logs(group).map(|it| it.0.log()));
-    let logs = match read.seq {
-        0 => match ask(replicas, GetGroup { group }, &Asker::Operator, line).await {
-            Ok(whole) => logs_of(&whole),
-            Err(problem) => return vec![(group, Err(problem))],
-        },
-        _ => logs_of(read),
-    };
-    let mut found = Vec::new();
-    for log in logs {
-        found.push((log, read_own(replicas, log, asker, line).await));
-    }
-    found
+fn unanswered() -> Problem {
+    ProblemCode::Unavailable.because("its shard does not answer")
 }
 
 #[expect(clippy::expect_used, reason = "only a listing names no group")]
@@ -160,9 +214,11 @@ pub(super) async fn ask<M: Method>(
     input: M,
     asker: &Asker,
     line: Line<'_>,
+    asked: Asked,
 ) -> Result<M::Output, Problem> {
     let call = input.into_call();
-    let place = replicas.locate(call.group().expect("it names one")).await?;
-    let reply = place.ask(call, asker, line, Asked::now()).await?;
+    let mut place = replicas.locate(call.group().expect("it names one")).await?;
+    place.rank();
+    let reply = place.ask(call, asker, line, asked).await?;
     M::output(reply.into_inner())
 }

@@ -35,6 +35,7 @@ mod lateness;
 mod limits;
 mod lines;
 mod links;
+mod listing;
 mod loss;
 mod mending;
 mod mirror;

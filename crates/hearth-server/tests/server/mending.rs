@@ -88,6 +88,7 @@ async fn a_file_that_is_shorter_than_the_marks_say_is_made_up_for() {
 #[tokio::test]
 async fn a_text_whose_write_failed_is_copied_once_the_disk_works_again() {
     let (cluster, mut client, owner, group) = setting().await;
+    std::fs::create_dir_all(shelf(&cluster, 3)).unwrap();
     // No file can be made under a name that leads nowhere. Each failure uses up a name.
     let names = Vec::from_iter((0..2).map(|it| shelf(&cluster, 3).join(it.to_string())));
     (names.iter()).for_each(|name| symlink("missing/file", name).unwrap());

@@ -43,8 +43,8 @@ impl Cluster {
     /// The texts of a node that is stopped.
     fn shelf(&self, node: usize, shard: u16) -> Arc<Shelf> {
         let disk = RealDisk::new(self.configs[&node].data.join("bodies")).unwrap();
-        let cache = BodyCache::new(Arc::new(disk));
-        cache.shelf(ShardId(shard)).unwrap()
+        let cache = BodyCache::open(Arc::new(disk), u64::MAX).unwrap();
+        cache.shelf(ShardId(shard))
     }
 
     /// Puts a text of no post into the cache of a node that is stopped.

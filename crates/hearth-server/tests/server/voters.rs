@@ -1,5 +1,7 @@
 //! What is said of a text is the word of a majority of its shard's voters.
 
+use std::time::Duration;
+
 use hearth_core::wire::PostStatus;
 use serde_json::{Value, json};
 
@@ -10,35 +12,47 @@ use crate::lines::{BULK, Lines};
 use crate::support::{Member, eventually};
 use crate::undecided_texts::revision;
 
-#[tokio::test]
-async fn a_revision_is_saved_through_any_node_while_new_replicas_are_copying() {
-    let lines = Lines::start(3, |layout| (layout.shards, layout.replicas) = (1, 1)).await;
-    let (cluster, owner) = (&lines.cluster, Member::new());
-    let group = cluster.connect(1).await.found(&owner).await;
-    let only = cluster.leader(group.id).await;
-    let others = (1..=3).filter(|it| *it != only);
-    others.for_each(|it| lines.close(only, it, BULK));
-    let three = json!({"replicas": 3});
-    (cluster
-        .admin_client(1)
-        .post::<Value>("/cluster/policy", &three))
-    .unwrap();
-    for node in 1..=3 {
+/// Grows a shard from one replica to three, until a revision has been saved before the first new one could vote.
+async fn revise_while_growing(gate: fn(usize) -> usize) {
+    let overtake = async || {
+        let lines = Lines::start(3, |layout| (layout.shards, layout.replicas) = (1, 1)).await;
+        let (cluster, owner) = (&lines.cluster, Member::new());
+        let group = cluster.connect(1).await.found(&owner).await;
+        let only = cluster.leader(group.id).await;
+        let mut client = cluster.connect(gate(only)).await;
+        let (post, _) = client.post(&owner, group, b"a tpyo").await;
+        // These make the copy take longer than a revision.
+        for runs in owner.backlog(group, 200, 200).chunks(10) {
+            client.save(runs).await;
+        }
+        let others = Vec::from_iter((1..=3).filter(|it| *it != only));
+        (lines.slow_down(&[only], &others, Duration::from_millis(300))).await;
+        let three = json!({"replicas": 3});
+        (cluster
+            .admin_client(1)
+            .post::<Value>("/cluster/policy", &three))
+        .unwrap();
         eventually("the shard is placed on all", async || {
-            (lines.place(node, group.id).await["replicas"]
-                .as_array()?
-                .len()
-                == 3)
-                .then_some(())
+            let place = lines.place(gate(only), group.id).await;
+            (place["replicas"].as_array()?.len() == 3).then_some(())
         })
         .await;
-        let mut client = cluster.connect(node).await;
-        let (post, _) = client.post(&owner, group, b"a tpyo").await;
         let run = owner.edit(group.id, revision(post, TEXT)).1;
         client.save(&[attach(run, TEXT, false)]).await;
-    }
-    let status = cluster.admin(only, "/status").await;
-    assert_eq!(status["shards"][0]["replica"]["voters"], json!([only]));
+        let status = cluster.admin(only, "/status").await;
+        (status["shards"][0]["replica"]["voters"] == json!([only])).then_some(())
+    };
+    eventually("a revision overtakes the copy", overtake).await;
+}
+
+#[tokio::test]
+async fn a_revision_is_saved_while_new_replicas_are_copying() {
+    revise_while_growing(|only| only).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_comes_through_a_new_replica() {
+    revise_while_growing(|only| only % 3 + 1).await;
 }
 
 #[tokio::test]

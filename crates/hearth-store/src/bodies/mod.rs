@@ -39,7 +39,6 @@ mod unmade;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hearth_core::EditId;
 use parking_lot::{Mutex, RwLock};
@@ -47,7 +46,7 @@ use parking_lot::{Mutex, RwLock};
 pub use self::inventory::Inventory;
 pub use self::journal::Journal;
 pub use self::label::Label;
-pub use self::shelf::{Extent, Holding, Late, Shelf, Ticket};
+pub use self::shelf::{Extent, Holding, Late, Shelf, ShelfMemory, Ticket};
 use self::shrink::Plan;
 use crate::ShardId;
 use crate::disk::Disk;
@@ -71,7 +70,6 @@ pub struct Usage {
 pub struct BodyCache {
     disk: Arc<dyn Disk>,
     limit_files: u64,
-    is_tended: AtomicBool,
     overdue: shelf::Overdue,
     shelves: RwLock<BTreeMap<ShardId, Arc<Shelf>>>,
     /// The shard and the file that the scrub goes on with.
@@ -79,53 +77,67 @@ pub struct BodyCache {
 }
 
 impl BodyCache {
-    /// The cache in `disk`. It reads nothing yet.
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self {
+    /// The cache in `disk`, which holds no more than about `limit_files` open. It opens each shelf's files, which
+    /// [`BodyCache::tend`] then reads.
+    pub fn open(disk: Arc<dyn Disk>, limit_files: u64) -> io::Result<Self> {
+        let this = Self {
             disk: Arc::new(remade::Remade(disk)),
-            limit_files: u64::MAX,
-            is_tended: AtomicBool::new(false),
+            limit_files,
             overdue: Default::default(),
             shelves: RwLock::default(),
             unscrubbed: Mutex::new((ShardId(0), 0)),
+        };
+        this.open_all()?;
+        Ok(this)
+    }
+
+    /// Opens each folder that has no shelf yet. After the start, only someone else can have made one.
+    pub fn open_all(&self) -> io::Result<()> {
+        let mut open_files = self.all().iter().map(|it| it.open_files()).sum();
+        let names = self.disk.folders()?;
+        for shard in names.iter().filter_map(|it| it.parse().ok().map(ShardId)) {
+            if self.shelves.read().contains_key(&shard) {
+                continue;
+            }
+            let folder = self.disk.folder(&shard.to_string())?;
+            let shelf = Arc::new(Shelf::open(folder, self.overdue.clone())?);
+            shelf.open_unread(self.limit_files.saturating_sub(open_files));
+            open_files += shelf.open_files();
+            self.shelves.write().entry(shard).or_insert(shelf.clone());
         }
+        Ok(())
     }
 
-    /// The cache in the folder `name` of `parent`, which may be too full to make that yet.
-    pub fn inside(parent: &Arc<dyn Disk>, name: &str) -> io::Result<Self> {
-        Ok(Self::new(unmade::folder(parent, name.into())?))
-    }
-
-    /// Has it hold no more than about this many files open.
-    pub fn with_file_limit(mut self, limit_files: u64) -> Self {
-        self.limit_files = limit_files;
-        self
-    }
-
-    /// A shard's shelf. The first call opens its files, which [`BodyCache::tend`] then reads.
-    pub fn shelf(&self, shard: ShardId) -> io::Result<Arc<Shelf>> {
+    /// A shard's shelf, which is new and empty if it had none. This touches no disk.
+    pub fn shelf(&self, shard: ShardId) -> Arc<Shelf> {
         if let Some(shelf) = self.shelves.read().get(&shard) {
-            return Ok(shelf.clone());
+            return shelf.clone();
         }
-        let mut shelves = self.shelves.write();
-        if let Some(shelf) = shelves.get(&shard) {
-            return Ok(shelf.clone());
-        }
-        let folder = unmade::folder(&self.disk, shard.to_string())?;
-        let shelf = Arc::new(Shelf::open(folder, self.overdue.clone())?);
-        let open_files = shelves.values().map(|it| it.open_files()).sum();
-        shelf.open_unread(self.limit_files.saturating_sub(open_files));
-        shelves.insert(shard, shelf.clone());
-        Ok(shelf)
+        let new = || {
+            let folder = unmade::folder(&self.disk, shard.to_string());
+            Arc::new(Shelf::empty(folder, self.overdue.clone()))
+        };
+        self.shelves
+            .write()
+            .entry(shard)
+            .or_insert_with(new)
+            .clone()
+    }
+
+    /// The shards that have a shelf.
+    pub fn shards(&self) -> Vec<ShardId> {
+        self.shelves.read().keys().copied().collect()
+    }
+
+    /// Every shelf.
+    pub fn all(&self) -> Vec<Arc<Shelf>> {
+        self.shelves.read().values().cloned().collect()
     }
 
     /// Does the disk work that has built up. Call it often, on a thread that may block, and again at
     /// once if it gives `true`: after a start, each call reads one more old file of each shelf.
     pub fn tend(&self) -> io::Result<bool> {
-        if !self.is_tended.swap(true, Relaxed) {
-            self.open_spent_shelves()?;
-        }
-        let shelves: Vec<_> = self.shelves.read().values().cloned().collect();
+        let shelves = self.all();
         let mut has_more = false;
         for shelf in &shelves {
             has_more |= shelf.tend()?;
@@ -143,8 +155,9 @@ impl BodyCache {
 
     /// Moves the bodies out of the files that were deleted, or are known to be damaged.
     pub fn replace_unfit(&self) -> io::Result<()> {
-        let all = Vec::from_iter(self.shelves.read().values().cloned());
-        all.iter().try_for_each(|shelf| shelf.replace_unfit())
+        self.all()
+            .iter()
+            .try_for_each(|shelf| shelf.replace_unfit())
     }
 
     /// Checks the next files until it has read `bytes`, and says whether that ended a round of all.
@@ -207,42 +220,14 @@ impl BodyCache {
         damaged.map(|(shard, _)| *shard).collect()
     }
 
-    /// [Discards](Shelf::discard) every shelf, also those that nobody has asked for since the start.
+    /// [Discards](Shelf::discard) every shelf.
     pub fn discard(&self) -> io::Result<()> {
-        self.all()?.iter().try_for_each(|shelf| shelf.discard())
+        self.all().iter().try_for_each(|shelf| shelf.discard())
     }
 
     /// [Settles](Shelf::settle) every shelf, and says whether all could be.
     pub fn settle(&self) -> io::Result<bool> {
-        (self.all()?.iter()).try_fold(true, |is_clear, shelf| Ok(shelf.settle()? && is_clear))
-    }
-
-    /// Opens every shelf that is on the disk, and names all that are open.
-    pub fn open_all(&self) -> io::Result<Vec<ShardId>> {
-        let names = self.disk.folders()?;
-        let shards = names.iter().filter_map(|name| name.parse().ok());
-        for shard in shards {
-            self.shelf(ShardId(shard))?;
-        }
-        Ok(self.shelves.read().keys().copied().collect())
-    }
-
-    /// Every shelf, also those that nobody has asked for since the start.
-    pub fn all(&self) -> io::Result<Vec<Arc<Shelf>>> {
-        let shards = self.open_all()?.into_iter();
-        shards.map(|shard| self.shelf(shard)).collect()
-    }
-
-    /// A shard may have left the node just before it stopped, and then nobody asks for its shelf.
-    fn open_spent_shelves(&self) -> io::Result<()> {
-        for name in self.disk.folders()? {
-            let Ok(shard) = name.parse() else { continue };
-            let files = self.disk.folder(&name)?.list()?;
-            if files.iter().any(|it| spent::number_of(it).is_some()) {
-                self.shelf(ShardId(shard))?;
-            }
-        }
-        Ok(())
+        (self.all().iter()).try_fold(true, |is_clear, shelf| Ok(shelf.settle()? && is_clear))
     }
 }
 

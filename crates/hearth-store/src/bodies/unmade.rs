@@ -1,27 +1,17 @@
-//! A shelf's folder that there was no room to make. It counts as empty until there is.
+//! A new shelf's folder, which is made with its first file. It counts as empty until then.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
 use crate::disk::{Disk, File};
 
-/// The folder called `name` in `parent`, which is made now or, on a full disk, with its first file.
-pub(super) fn folder(parent: &Arc<dyn Disk>, name: String) -> io::Result<Arc<dyn Disk>> {
-    match parent.folder(&name) {
-        Err(error)
-            if matches!(
-                error.kind(),
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded
-            ) =>
-        {
-            Ok(Arc::new(Unmade {
-                parent: parent.clone(),
-                name,
-                made: OnceLock::new(),
-            }))
-        }
-        made => made,
-    }
+/// The folder called `name` in `parent`. This touches no disk.
+pub(super) fn folder(parent: &Arc<dyn Disk>, name: String) -> Arc<dyn Disk> {
+    Arc::new(Unmade {
+        parent: parent.clone(),
+        name,
+        made: OnceLock::new(),
+    })
 }
 
 struct Unmade {
@@ -36,8 +26,13 @@ impl Unmade {
         Ok(self.made.get_or_init(|| made))
     }
 
+    /// A folder that someone else has made is used too, so that no file in it is overlooked.
     fn found(&self) -> io::Result<&Arc<dyn Disk>> {
-        self.made.get().ok_or(ErrorKind::NotFound.into())
+        match self.made.get() {
+            Some(made) => Ok(made),
+            None if self.parent.folders()?.contains(&self.name) => self.make(),
+            None => Err(ErrorKind::NotFound.into()),
+        }
     }
 }
 

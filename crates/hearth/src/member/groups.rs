@@ -158,6 +158,7 @@ impl Group {
                     stale,
                     groups,
                     cursor,
+                    ..
                 } = &found;
                 let result =
                     serde_json::json!({"stale": stale, "groups": groups, "cursor": cursor});

@@ -27,7 +27,7 @@ pub(crate) fn join_by(dev: &mut Dev, authority: &str) -> PathBuf {
     folder.join("credentials")
 }
 
-fn start_fourth(dev: &mut Dev, credentials: &Path) {
+pub(crate) fn start_fourth(dev: &mut Dev, credentials: &Path) {
     let config = credentials.with_file_name("config.toml");
     let mut start = std::process::Command::new(HEARTH);
     start.args(["server", "--config"]).arg(config);

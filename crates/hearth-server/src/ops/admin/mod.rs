@@ -59,7 +59,7 @@ impl Admin {
     /// The node's status. It is ready only once its caches are, since the operator may then take the next disk.
     async fn status(&self) -> Status {
         let mut status = self.node.status().await;
-        status.ready = status.ready && !self.bodies.is_filling();
+        status.ready = status.ready && !self.bodies.is_filling() && !self.bodies.hangs();
         status
     }
 }

@@ -4,7 +4,6 @@
 //! without a majority makes every node unready, though the other shards go on. Here a node stands
 //! back only for one that serves more, so some node always stays while any shard has a leader.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -15,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Admin;
+use crate::bodies::Bodies;
 use crate::node::{Node, Request};
 
 /// A node that takes longer is not stood back for. A balancer's probe often has only a second.
@@ -37,8 +37,8 @@ struct Reach {
 }
 
 impl Reach {
-    async fn of(node: &Node) -> Self {
-        let ready = node.status().await.ready;
+    async fn of(node: &Node, bodies: &Bodies) -> Self {
+        let ready = node.status().await.ready && !bodies.hangs();
         let is_led = |it: &&ShardId| **it != ShardId::CATALOG && node.route(**it).leader.is_some();
         let shards = node.catalog().placements().keys().filter(is_led).count();
         Self { ready, shards }
@@ -46,16 +46,18 @@ impl Reach {
 }
 
 /// Has this node answer the others' questions.
-pub(crate) fn answer_peers(node: &Arc<Node>) {
-    let this = node.clone();
+pub(crate) fn answer_peers(Admin { node, bodies, .. }: &Admin) {
+    let parts = (node.clone(), bodies.clone());
     node.peers().on_request(move |_, HowMuch| {
-        let node = this.clone();
-        async move { Reach::of(&node).await }
+        let (node, bodies) = parts.clone();
+        async move { Reach::of(&node, &bodies).await }
     });
 }
 
-pub(super) async fn serving(State(Admin { node, .. }): State<Admin>) -> (StatusCode, &'static str) {
-    let own = Reach::of(&node).await;
+pub(super) async fn serving(
+    State(Admin { node, bodies, .. }): State<Admin>,
+) -> (StatusCode, &'static str) {
+    let own = Reach::of(&node, &bodies).await;
     if own.ready || own.shards > 0 && !has_better(&node, &own).await {
         (StatusCode::OK, "serving\n")
     } else {

@@ -73,7 +73,7 @@ impl Shelf {
 
     /// Says whether it read an old file, and so may have more to read.
     pub(in crate::bodies) fn tend(&self) -> io::Result<bool> {
-        let mut unsynced = self.files.lock();
+        let mut unsynced = self.lock_files()?;
         let has_read = self.read_newest_unread(&mut unsynced)?;
         self.zero_erased(&mut unsynced)?;
         let mut state = self.state.lock();
@@ -119,11 +119,11 @@ impl Shelf {
         let is_idle = |it: &Segment| it.file.is_some() && it.synced.max(it.old) == it.len();
         let number = *self.numbers_of(|it| !it.is_closed && is_idle(it)).first()?;
         let (disk, name) = (self.disk.clone(), number.to_string());
-        self.with_segment(number, |segment| {
-            segment.file = Some(Arc::new(Closed { disk, name }));
+        let open = self.with_segment(number, |segment| {
             segment.is_closed = true;
+            segment.file.replace(Arc::new(Closed { disk, name }))
         });
-        Some(())
+        open.map(drop)
     }
 
     pub(super) fn numbers_of(&self, is_wanted: impl Fn(&Segment) -> bool) -> Vec<u32> {

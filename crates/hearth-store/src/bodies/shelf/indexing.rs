@@ -94,6 +94,9 @@ impl Shelf {
     fn index(&self, records: &[Record]) {
         for batch in records.rchunks(BATCH) {
             let state = &mut *self.state.lock();
+            if state.is_abandoned {
+                return;
+            }
             for &Record {
                 ref post,
                 label,

@@ -4,25 +4,28 @@
 //! is still to be read, whose records are then checked against all erasures since the start and
 //! the [`debts`] of earlier starts. A file that was given up is [`spent`]. So once
 //! `settle` gives `true`, no file holds a body that was erased
-//! before it was called. `store` and `erase` touch only memory. All disk writes happen under the
+//! before it was called. A [`ShelfMemory`] touches no disk. All disk writes happen under the
 //! `files` lock, in order, so a record is always written before it is zeroed.
 
 mod compact;
 mod files;
 mod indexing;
+mod memory;
 mod scrub;
 mod state;
 mod timely;
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::{io, mem};
 
 use bytes::Bytes;
-use hearth_core::{EditId, Seq};
+use hearth_core::EditId;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+pub use self::memory::ShelfMemory;
 use self::state::State;
 pub use self::timely::Late;
 pub(super) use self::timely::Overdue;
@@ -39,13 +42,11 @@ const BATCH: usize = 1024;
 /// do not multiply the files.
 const MANY_FILES: usize = 8;
 const SHORT_FILE_BYTES: u64 = 1 << 20;
-/// How many erasures a [`Ticket`] may fall behind and still be honoured.
-const REMEMBERED_ERASURES: usize = 4096;
 
 /// One shard's cached bodies.
 pub struct Shelf {
     disk: Arc<dyn Disk>,
-    state: Mutex<State>,
+    memory: ShelfMemory,
     /// Held while writing to the disk. It guards the files whose erasures are not yet synced.
     files: Mutex<BTreeSet<u32>>,
     /// Held while new bodies are synced.
@@ -86,7 +87,31 @@ pub(super) fn key(post: &EditId) -> u64 {
     u64::from_le_bytes(*post.0.last_chunk().expect("8 of 28 bytes"))
 }
 
+impl Deref for Shelf {
+    type Target = ShelfMemory;
+
+    fn deref(&self) -> &ShelfMemory {
+        &self.memory
+    }
+}
+
 impl Shelf {
+    /// One that has no files. This touches no disk.
+    pub(super) fn empty(disk: Arc<dyn Disk>, overdue: Overdue) -> Self {
+        Self {
+            disk,
+            memory: ShelfMemory {
+                state: Mutex::default(),
+            },
+            files: Mutex::default(),
+            syncing: Mutex::default(),
+            evicted: Mutex::default(),
+            destroying: Mutex::default(),
+            compacting: Mutex::default(),
+            overdue,
+        }
+    }
+
     pub(super) fn open(disk: Arc<dyn Disk>, overdue: Overdue) -> io::Result<Self> {
         let (mut state, mut evicted) = (State::default(), Evicted::default());
         let mut debts = Vec::new();
@@ -131,16 +156,8 @@ impl Shelf {
         let newest = state.unread.last().copied().filter(|it| *it >= owed_below);
         let short = newest.filter(|it| state.unread.len() >= MANY_FILES && is_short(it));
         state.debt_bound = short.unwrap_or(state.newest);
-        let shelf = Self {
-            disk,
-            state: Mutex::new(state),
-            files: Mutex::default(),
-            syncing: Mutex::default(),
-            evicted: Mutex::new(evicted),
-            destroying: Mutex::default(),
-            compacting: Mutex::default(),
-            overdue,
-        };
+        let shelf = Self::empty(disk, overdue);
+        (*shelf.state.lock(), *shelf.evicted.lock()) = (state, evicted);
         if let Some(number) = short {
             shelf.read_newest_unread(&mut shelf.files.lock())?;
             if shelf.file(number).is_some() && !shelf.with_segment(number, |it| it.has_tail) {
@@ -150,95 +167,7 @@ impl Shelf {
         Ok(shelf)
     }
 
-    /// Stores the body of a post's entry, in the order of the log, in place of any earlier one. Says
-    /// whether it did, which it does not if too much waits to be written.
-    pub fn store(&self, label: Label, post: &EditId, body: &[u8]) -> bool {
-        self.state.lock().store(label, post, body)
-    }
-
-    /// The same for a post's first version, which is quicker on a large shelf. Only a replay makes
-    /// that replace a record, which is then zeroed no later than the post's next erasure.
-    pub fn store_first(&self, label: Label, post: &EditId, body: &[u8]) -> bool {
-        let mut state = self.state.lock();
-        let has_room = state.has_room();
-        if has_room {
-            let row = state.append(label, post, body);
-            state.index.add(key(post), row);
-        }
-        has_room
-    }
-
-    /// See [`Ticket`].
-    pub fn ticket(&self) -> Ticket {
-        Ticket(self.state.lock().erasures)
-    }
-
-    /// Moves a ticket on to now. Gives a test of whether a post may have been erased in between.
-    pub fn take_erased_since(&self, ticket: &mut Ticket) -> impl Fn(&EditId) -> bool + use<> {
-        let state = self.state.lock();
-        let missed = (state.erasures - mem::replace(&mut ticket.0, state.erasures)) as usize;
-        let recent = state.recent.iter().rev().take(missed).copied();
-        let keys = (missed <= state.recent.len()).then(|| foldhash::HashSet::from_iter(recent));
-        move |post| keys.as_ref().is_none_or(|it| it.contains(&key(post)))
-    }
-
-    /// Stores a body that came late, unless its post may have been erased since `ticket`, or too
-    /// much waits to be written. Says whether it did. A post may have several, so it is found as `id`.
-    pub fn restock(
-        &self,
-        ticket: Ticket,
-        label: Label,
-        post: &EditId,
-        id: &EditId,
-        body: &[u8],
-    ) -> bool {
-        let mut state = self.state.lock();
-        let missed = (state.erasures - ticket.0) as usize;
-        missed <= state.recent.len()
-            && !state
-                .recent
-                .iter()
-                .rev()
-                .take(missed)
-                .any(|&erased| erased == key(post))
-            && state.store(label, id, body)
-    }
-
-    /// Erases a post's body: from reads at once, and from the files at the next `tend`.
-    pub fn erase(&self, post: &EditId) {
-        self.erase_as(post, [*post]);
-    }
-
-    /// The same for a post whose bodies are stored under any of `ids`.
-    pub fn erase_as(&self, post: &EditId, ids: impl IntoIterator<Item = EditId>) {
-        let mut state = self.state.lock();
-        let is_empty = state.is_empty();
-        state.has_erased = true;
-        for id in ids.into_iter().take_while(|_| !is_empty) {
-            if let Some(place) = state.index.set(key(&id), None) {
-                state.zero(place);
-            }
-            if !state.unread.is_empty() {
-                let bound = state.debt_bound;
-                state.erased_unread.insert(key(&id), bound);
-                state.new_debts.push(key(&id));
-            }
-        }
-        if state.recent.len() == REMEMBERED_ERASURES {
-            state.recent.pop_front();
-        }
-        state.recent.push_back(key(post));
-        state.erasures += 1;
-    }
-
-    /// Refuses every refill whose ticket was taken before now.
-    pub fn void_tickets(&self) {
-        let mut state = self.state.lock();
-        state.recent.clear();
-        state.erasures += 1;
-    }
-
-    /// Lists every body, once the shelf [is indexed](Self::is_indexed).
+    /// Lists every body, once the shelf [is indexed](ShelfMemory::is_indexed).
     pub fn inventory(&self) -> Inventory {
         let mut rows = foldhash::HashMap::default();
         self.for_each_row(|key, row| _ = rows.insert(key, row.place));
@@ -264,38 +193,6 @@ impl Shelf {
         }
     }
 
-    /// Whether a post seems to have a body here. This reads no disk.
-    pub fn has(&self, post: &EditId) -> bool {
-        self.state.lock().index.get(key(post)).is_some()
-    }
-
-    /// How safely a body is here. This reads no disk.
-    pub fn holding(&self, id: &EditId) -> Holding {
-        self.holding_of(id).map_or(Holding::Absent, |it| it.0)
-    }
-
-    /// The same for a body that is here, with the entry that it is labelled with, if it has a label.
-    pub fn holding_of(&self, id: &EditId) -> Option<(Holding, Option<Seq>)> {
-        let state = self.state.lock();
-        let Row { place, stamp } = state.index.get(key(id))?;
-        let segment = state.segments.get(&place.segment())?;
-        let holding = match place.offset() < segment.synced && !segment.is_in_doubt {
-            true => Holding::Synced,
-            false => Holding::Unsynced,
-        };
-        Some((holding, (stamp.account() > 0).then_some(stamp.seq())))
-    }
-
-    /// Whether it has no body, and no file that may hold one.
-    pub fn is_empty(&self) -> bool {
-        self.state.lock().is_empty()
-    }
-
-    /// Whether all the files from before the start have been read.
-    pub fn is_indexed(&self) -> bool {
-        self.state.lock().unread.is_empty()
-    }
-
     /// A post's body. The caller checks it against the CID that it wants. This hangs with the disk, so
     /// whatever a reader waits for uses [`get_soon`](Self::get_soon).
     pub fn get(&self, post: &EditId) -> Option<Bytes> {
@@ -314,7 +211,7 @@ impl Shelf {
         }
     }
 
-    /// Every body that can be read, of a shelf that is small and [indexed](Self::is_indexed).
+    /// Every body that can be read, of a shelf that is small and [indexed](ShelfMemory::is_indexed).
     pub fn read_all(&self) -> Vec<Bytes> {
         let read = |place| Some(Self::read(self.state.lock(), place)?.1);
         self.inventory().0.into_values().filter_map(read).collect()
@@ -338,7 +235,7 @@ impl Shelf {
 
     /// Makes sure that no crash undoes an erasure so far.
     pub fn secure(&self) -> io::Result<()> {
-        let mut unsynced = self.files.lock();
+        let mut unsynced = self.lock_files()?;
         let keys = mem::take(&mut self.state.lock().new_debts);
         if !keys.is_empty() {
             let name = debts::name(self.state.lock().debt_bound);
@@ -350,12 +247,7 @@ impl Shelf {
         self.sync_erasures(&mut unsynced)
     }
 
-    /// How often the disk's faults may have cost bodies since the start.
-    pub fn losses(&self) -> u64 {
-        self.state.lock().losses
-    }
-
-    /// The same, once the write that is under way has ended.
+    /// Its [losses](ShelfMemory::losses), once the write that is under way has ended.
     pub fn settled_losses(&self) -> u64 {
         // Whoever holds it may be about to count a loss.
         let _files = self.files.lock();
@@ -372,7 +264,7 @@ impl Shelf {
         self.persist(self.losses())
     }
 
-    /// Writes and syncs every body. Says whether the [losses](Self::losses) are still `losses`. If
+    /// Writes and syncs every body. Says whether the [losses](ShelfMemory::losses) are still `losses`. If
     /// so, each body that was stored or found here since is safe, or was erased or evicted.
     pub fn persist(&self, losses: u64) -> io::Result<bool> {
         self.persist_apart_from(None, losses)
@@ -418,7 +310,7 @@ impl Shelf {
     /// Takes every body that was erased so far out of the files, durably. Says whether it could, which
     /// it cannot while any [file refuses to be overwritten](Usage::unerased_files).
     pub fn settle(&self) -> io::Result<bool> {
-        while self.read_newest_unread(&mut self.files.lock())? {}
+        while self.read_newest_unread(&mut *self.lock_files()?)? {}
         self.sync_erasures(&mut self.files.lock())?;
         self.state.lock().retry_stuck(usize::MAX);
         while self.destroy_spent()? {}
@@ -427,10 +319,19 @@ impl Shelf {
 
     /// Gives up every body, durably.
     pub fn discard(&self) -> io::Result<()> {
+        self.abandon();
+        self.lock_files().map(drop)
+    }
+
+    /// Takes the `files` lock, and first gives up the files if the shelf was [abandoned](ShelfMemory::abandon).
+    fn lock_files(&self) -> io::Result<MutexGuard<'_, BTreeSet<u32>>> {
         let mut unsynced = self.files.lock();
-        unsynced.clear();
         let mut state = self.state.lock();
-        *state = State {
+        if !state.is_abandoned {
+            return Ok(unsynced);
+        }
+        unsynced.clear();
+        let empty = State {
             newest: state.newest + 1,
             erasures: state.erasures + 1,
             losses: state.losses,
@@ -440,6 +341,7 @@ impl Shelf {
             debt_files: mem::take(&mut state.debt_files),
             ..State::default()
         };
+        let _open_files = mem::replace(&mut *state, empty);
         drop(state);
         *self.evicted.lock() = Evicted::default();
         let names = self.disk.list()?;
@@ -451,7 +353,7 @@ impl Shelf {
         }
         self.disk.sync()?;
         self.remove_paid_debts();
-        Ok(())
+        Ok(unsynced)
     }
 
     /// Whether a body was evicted, or would have been if it had been here. If it is absent, it is

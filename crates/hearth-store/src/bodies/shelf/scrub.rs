@@ -10,7 +10,7 @@ use crate::disk::File;
 
 impl Shelf {
     /// Checks the first file from number `from` on, and gives its number and length. If it is damaged, its
-    /// sound bodies move to another, and the rest count as a [loss](Self::losses).
+    /// sound bodies move to another, and the rest count as a [loss](super::ShelfMemory::losses).
     pub(in crate::bodies) fn scrub(&self, from: u32) -> io::Result<Option<(u32, usize)>> {
         let next = (self.state.lock().segments.range(from..).next())
             .map(|(number, it)| (*number, it.written));

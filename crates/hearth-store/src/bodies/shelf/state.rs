@@ -60,7 +60,9 @@ pub(super) struct State {
     pub(super) debt_files: HashSet<String>,
     /// See [`super::Shelf::take_damage`].
     pub(super) is_damaged: bool,
-    /// See [`super::Shelf::losses`].
+    /// Whether all its files are to be given up. The index stays empty until they are.
+    pub(super) is_abandoned: bool,
+    /// See [`super::ShelfMemory::losses`].
     pub(super) losses: u64,
     /// The last keys erased, and how many ever were.
     pub(super) recent: VecDeque<u64>,
@@ -114,7 +116,7 @@ impl State {
 
     pub(super) fn has_room(&self) -> bool {
         let unwritten = self.segments.values().rev().map(|it| it.unwritten.len());
-        unwritten.take_while(|&len| len > 0).sum::<usize>() <= UNWRITTEN_BYTES
+        !self.is_abandoned && unwritten.take_while(|&len| len > 0).sum::<usize>() <= UNWRITTEN_BYTES
     }
 
     /// A record's row, unless it has been erased or replaced.

@@ -76,16 +76,16 @@ fn so_are_those_of_a_whole_folder() {
     for deleted in ["bodies/parts/0", "bodies/parts", "bodies"] {
         let folder = tempfile::tempdir().unwrap();
         let data = crate::disk::RealDisk::new(folder.path()).unwrap();
-        let open = || BodyCache::new(data.folder("bodies/parts").unwrap());
+        let open = || BodyCache::open(data.folder("bodies/parts").unwrap(), u64::MAX).unwrap();
         let cache = open();
-        let [shelf, empty] = [0, 1].map(|it| cache.shelf(ShardId(it)).unwrap());
+        let [shelf, empty] = [0, 1].map(|it| cache.shelf(ShardId(it)));
         (0..40).for_each(|number| _ = shelf.store(label(), &post(number), &text(number)));
         assert!(shelf.sync().unwrap());
         std::fs::remove_dir_all(folder.path().join(deleted)).unwrap();
         cache.scrub(1).unwrap();
         empty.store(label(), &post(0), &text(0));
         assert!(empty.sync().unwrap());
-        assert_eq!(lost(&open().shelf(ShardId(0)).unwrap()), [0; 0]);
+        assert_eq!(lost(&open().shelf(ShardId(0))), [0; 0]);
     }
 }
 
@@ -93,8 +93,7 @@ fn so_are_those_of_a_whole_folder() {
 fn and_those_of_a_file_that_has_yet_to_be_read_when_the_cache_is_closed() {
     let (disk, cache, shelf) = filled();
     drop((cache, shelf));
-    let cache = BodyCache::new(std::sync::Arc::new(disk.clone()));
-    cache.open_all().unwrap();
+    let cache = BodyCache::open(std::sync::Arc::new(disk.clone()), u64::MAX).unwrap();
     disk.remove("0/0").unwrap();
     drop(cache);
     assert_eq!(lost(&open(&disk).1), [0; 0]);

@@ -31,8 +31,8 @@ fn label() -> Label {
 }
 
 fn open(disk: &MemoryDisk) -> (BodyCache, Arc<Shelf>) {
-    let cache = BodyCache::new(Arc::new(disk.clone()));
-    let shelf = cache.shelf(ShardId(0)).unwrap();
+    let cache = BodyCache::open(Arc::new(disk.clone()), u64::MAX).unwrap();
+    let shelf = cache.shelf(ShardId(0));
     (cache, shelf)
 }
 
@@ -175,10 +175,7 @@ fn a_file_is_overwritten_before_it_is_removed_or_cut_even_across_a_restart() {
         }
         std::mem::forget(cache);
 
-        let cache = BodyCache::new(Arc::new(disk.clone()));
-        if way == "damaged" {
-            cache.shelf(ShardId(0)).unwrap();
-        }
+        let cache = BodyCache::open(Arc::new(disk.clone()), u64::MAX).unwrap();
         while cache.tend().unwrap() {}
         let mut bytes = vec![0; file.size_bytes().unwrap() as usize];
         file.read_at(0, &mut bytes).unwrap();
@@ -417,6 +414,23 @@ fn a_shelf_with_no_room_for_its_folder_costs_only_bodies() {
 }
 
 #[test]
+fn an_abandoned_shelf_has_and_takes_nothing_until_its_files_are_given_up() {
+    let disk = MemoryDisk::default();
+    open(&disk).1.store(label(), &post(1), b"an old regret");
+    let (cache, shelf) = open(&disk);
+    shelf.store(label(), &post(2), b"a new regret");
+    shelf.abandon();
+    assert!(shelf.is_empty() && shelf.is_indexed() && !shelf.has(&post(2)));
+    assert!(!shelf.store(label(), &post(3), b"too soon"));
+    assert!(holds(&raw(&disk), b"an old regret"));
+
+    while cache.tend().unwrap() {}
+    assert!(!shelf.has(&post(1)) && shelf.store(label(), &post(3), b"kept"));
+    assert!(shelf.sync().unwrap());
+    assert!(holds(&raw(&disk), b"kept") && !holds(&raw(&disk), b"regret"));
+}
+
+#[test]
 fn restarts_add_few_files_and_lose_no_bodies() {
     let disk = MemoryDisk::default();
     for number in 0..20 {
@@ -439,8 +453,8 @@ fn files_that_are_too_many_to_hold_open_are_still_read_and_erased() {
         let (_cache, shelf) = open(&disk);
         shelf.store(label(), &post(number), b"a body");
     }
-    let cache = BodyCache::new(Arc::new(disk.clone())).with_file_limit(3);
-    let shelf = cache.shelf(ShardId(0)).unwrap();
+    let cache = BodyCache::open(Arc::new(disk.clone()), 3).unwrap();
+    let shelf = cache.shelf(ShardId(0));
     while cache.tend().unwrap() {}
     assert_eq!(shelf.open_files(), 3);
     assert!((0..6).all(|number| shelf.get(&post(number)).is_some()));

@@ -131,8 +131,8 @@ fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) 
         unsyncable: Arc::default(),
         hang: Arc::default(),
     };
-    let cache = BodyCache::new(Arc::new(worn.clone()));
-    let shelf = cache.shelf(ShardId(0)).unwrap();
+    let cache = BodyCache::open(Arc::new(worn.clone()), u64::MAX).unwrap();
+    let shelf = cache.shelf(ShardId(0));
     (worn, cache, shelf)
 }
 
@@ -176,7 +176,7 @@ fn tending_comes_to_rest_however_many_files_cannot_be_overwritten() {
     let (worn, cache, _) = open_worn(&disk);
     for number in 0..40 {
         // Each shelf is opened in another round, and the first gets most of the files.
-        for shelf in [0, number].map(|it| cache.shelf(ShardId(it)).unwrap()) {
+        for shelf in [0, number].map(|it| cache.shelf(ShardId(it))) {
             worn.unwritable.store(NO_PAGE, Relaxed);
             shelf.store(label(), &post(1), b"a regret");
             assert!(shelf.sync().unwrap());
@@ -322,7 +322,7 @@ fn a_sync_fails_if_another_of_the_same_file_was_told_of_the_failure() {
 #[test]
 fn a_hung_disk_ties_up_one_thread_and_what_is_in_memory_is_still_read() {
     let (worn, cache, shelf) = open_worn(&MemoryDisk::default());
-    let other = cache.shelf(ShardId(1)).unwrap();
+    let other = cache.shelf(ShardId(1));
     for shelf in [&shelf, &other] {
         shelf.store(label(), &post(1), b"in a file");
     }

@@ -25,7 +25,7 @@ fn no_pins(_: ShardId) -> Option<Vec<EditId>> {
 fn the_member_who_uses_most_gives_up_their_oldest_but_for_pinned_ones_and_that_is_remembered() {
     let disk = MemoryDisk::default();
     let (cache, shelf) = open(&disk);
-    let other = cache.shelf(ShardId(1)).unwrap();
+    let other = cache.shelf(ShardId(1));
     fill(&other, 9, 1, 1..11);
     fill(&shelf, 1, 1, 11..21);
     fill(&shelf, 2, 2, 21..31);
@@ -43,7 +43,7 @@ fn the_member_who_uses_most_gives_up_their_oldest_but_for_pinned_ones_and_that_i
 
     let (cache, shelf) = open(&disk);
     cache.settle().unwrap();
-    assert_eq!(held(&cache.shelf(ShardId(1)).unwrap(), 1..11).len(), 10);
+    assert_eq!(held(&cache.shelf(ShardId(1)), 1..11).len(), 10);
     assert_eq!(
         held(&shelf, 11..231),
         Vec::from_iter((11..32).chain(122..231))
