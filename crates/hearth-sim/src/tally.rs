@@ -26,6 +26,8 @@ type Place = (u64, u64);
 pub struct Tally {
     /// Set it to stop all background work, as a full or hung disk of the state's own would.
     pub is_hung: bool,
+    /// Set it to leave commands unreported, as a machine does that has too much to store.
+    pub is_short_of_memory: bool,
     /// What it says that erasing a state would gain, since its own files are too small to matter.
     pub gain_bytes: u64,
     disk: Arc<dyn Disk>,
@@ -90,6 +92,7 @@ impl Machine for Tally {
         let indexes = flushed.iter().map(|(shard, at)| (*shard, at.0)).collect();
         let tally = Self {
             is_hung: false,
+            is_short_of_memory: false,
             gain_bytes: 1 << 20,
             disk,
             flushed,
@@ -217,7 +220,8 @@ impl Machine for Tally {
     }
 
     fn take_reports(&mut self) -> Vec<(ShardId, Report)> {
-        std::mem::take(&mut self.reports)
+        let is_held = |it: &(_, _)| self.is_short_of_memory && matches!(it.1, Report::Applied(_));
+        Vec::from_iter(self.reports.extract_if(.., |it| !is_held(it)))
     }
 }
 

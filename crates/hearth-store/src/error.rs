@@ -16,9 +16,13 @@ pub enum Error {
 impl Error {
     /// Whether the disk had no room. What failed for that reason can be tried again.
     pub fn is_disk_full(&self) -> bool {
-        use io::ErrorKind::{QuotaExceeded, StorageFull};
-        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+        matches!(self, Self::Io(error) if is_full(error))
     }
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
 impl From<hearth_core::Invalid> for Error {

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::codec::Take;
-use crate::disk::{Disk, File};
+use crate::disk::{Disk, File, Scratch};
 
 /// What a block takes beside its own bytes.
 pub(crate) const HEADER_BYTES: usize = 8;
@@ -72,6 +72,11 @@ impl BlockFile {
 
     pub(crate) fn of(file: Box<dyn File>) -> Self {
         Self(file.into())
+    }
+
+    /// One that is on no disk.
+    pub(crate) fn in_memory() -> Self {
+        Self(Arc::new(Scratch::default()))
     }
 
     /// Puts a copy under the `name` that it has lost.
@@ -216,11 +221,13 @@ impl BlockFile {
         Ok(known)
     }
 
-    /// Cuts the file, durably, to its [sound start](Self::sound_start).
+    /// Cuts off, durably, whatever follows the file's [sound start](Self::sound_start).
     pub(crate) fn salvage(&self, known: Extent, limit_bytes: u64) -> Result<Extent, Error> {
         let sound = self.sound_start(known, limit_bytes)?;
-        self.0.truncate(sound.size_bytes)?;
-        self.0.sync()?;
+        if self.size_bytes()? > sound.size_bytes {
+            self.0.truncate(sound.size_bytes)?;
+            self.0.sync()?;
+        }
         Ok(sound)
     }
 

@@ -9,10 +9,11 @@ mod command;
 mod io;
 mod mend;
 mod replica;
+mod rounds;
 mod transfer;
 mod work;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -25,7 +26,7 @@ pub use hearth_store::state::{
     Ahead, Flushed as Checkpointed, Gap, GroupReader, Head, LostRows, Mend, Mending, Post,
     ProvenPages, Stamp,
 };
-use hearth_store::state::{Import, Shard, Store};
+use hearth_store::state::{Flush, Import, Shard, Store};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::apply::{Helper, Pause};
@@ -44,9 +45,13 @@ pub struct Machine {
     budget: Budget,
     listener: Arc<dyn Listener>,
     replicas: RwLock<BTreeMap<ShardId, Arc<Mutex<Replica>>>>,
-    /// Consensus bounds this: a transfer has few chunks under way, and see `frozen_bytes`.
+    /// Consensus bounds this: a transfer has few chunks under way.
     jobs: Mutex<VecDeque<(ShardId, Job)>>,
-    /// The size of the flushes that have yet to run.
+    /// The shards whose state a job is about to replace.
+    parked: RwLock<BTreeSet<ShardId>>,
+    /// The flushes that no round has seen yet, in order.
+    frozen: Mutex<Vec<(ShardId, Flush)>>,
+    /// The size of all flushes that have yet to be stored.
     frozen_bytes: AtomicUsize,
     /// Held while a job runs, so that jobs run one at a time and in order.
     worker: Mutex<Worker>,
@@ -71,6 +76,8 @@ impl Machine {
             listener,
             replicas: RwLock::new(shards.into_iter().map(replica).collect()),
             jobs: Mutex::default(),
+            parked: RwLock::default(),
+            frozen: Mutex::default(),
             frozen_bytes: AtomicUsize::new(0),
             worker: Mutex::new(worker),
         })
@@ -96,7 +103,7 @@ impl Machine {
 
     /// Does a shard's next task. An error means that the node must stop.
     ///
-    /// It waits for the disk only to discard a shard or end an import, and to read cold state.
+    /// It waits for the disk only to read cold state, or if the shard is [parked](Self::is_parked).
     pub fn run(&self, id: ShardId, task: Task) -> Result<Outcome, Error> {
         self.run_helped(id, task, &|_| {}, &mut || {})
     }
@@ -110,6 +117,9 @@ impl Machine {
         helper: Helper,
         pause: Pause,
     ) -> Result<Outcome, Error> {
+        while self.is_parked(id) {
+            self.serve()?;
+        }
         let replica = self.replica(id);
         let shard = replica.lock().shard.clone();
         let token = match task {
@@ -124,6 +134,12 @@ impl Machine {
             }
             outcome => outcome,
         }
+    }
+
+    /// Whether the shard's state is about to be replaced. Its next task may be for the new one, so a caller
+    /// that has other shards to see to should hold that back.
+    pub fn is_parked(&self, id: ShardId) -> bool {
+        self.parked.read().contains(&id)
     }
 
     fn attempt(
@@ -182,7 +198,8 @@ impl Machine {
                 let flush = shard.freeze(index, epoch_of(term), term)?;
                 self.frozen_bytes.fetch_add(flush.size_bytes(), SeqCst);
                 replica.lock().report_reached(index, &*self.listener);
-                Job::Flush(flush)
+                self.frozen.lock().push((id, flush));
+                return Ok(Outcome::Queued);
             }
             Task::Export { export, number } => Job::Export { export, number },
             Task::EndExport { export } => Job::EndExport(export),
@@ -205,18 +222,10 @@ impl Machine {
             Task::MakeRoom => Job::Discard(Fate::Erased),
             Task::SetAside { log } => Job::Discard(Fate::SetAside(log)),
         };
-        // The shard's next task may be for the new state, so that must be in place by then.
-        let replaces = matches!(
-            job,
-            Job::Discard(_) | Job::Reopen | Job::Rewind | Job::Import { last: true, .. }
-        );
-        let mut jobs = self.jobs.lock();
-        jobs.push_back((id, job));
-        let queued = jobs.len();
-        drop(jobs);
-        if replaces {
-            self.run_jobs(queued)?;
+        if job.replaces() {
+            self.parked.write().insert(id);
         }
+        self.jobs.lock().push_back((id, job));
         Ok(Outcome::Queued)
     }
 

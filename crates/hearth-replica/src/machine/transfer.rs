@@ -1,6 +1,6 @@
 //! Sending and receiving snapshots, and replacing a shard's state.
 
-use hearth_store::state::{Export, Import, Shard};
+use hearth_store::state::{Arrival, Export, Import, Shard};
 
 use super::replica::Replica;
 use super::work::{Fate, Worker};
@@ -10,6 +10,8 @@ use crate::consensus::Report;
 
 /// What has come of a snapshot is dropped after this many upkeeps with no more of it.
 const IDLE_UPKEEPS: u32 = 600;
+/// Less than one part in this many of a chunk is sooner fetched again than synced.
+const UNSYNCED_PARTS: usize = 4;
 
 impl Machine {
     /// A snapshot of a shard's newest flush, if this node has one that is agreed. It waits for the
@@ -56,23 +58,61 @@ impl Machine {
         let mut import = begun.unwrap_or_else(|| Import::new(&self.store, id));
         let mut taken = match last {
             true => import.end(index, chunk).map(|()| 0),
-            false => import.take(index, chunk),
+            false => import.take(index, chunk).and_then(|next| {
+                import.sync_past((self.budget.chunk_bytes / UNSYNCED_PARTS) as u64)?;
+                Ok(next)
+            }),
         };
         if last && taken.is_ok() {
-            let shown = if is_doubted {
-                self.shard(id).last_entries()
-            } else {
-                Vec::new()
+            let old = self.shard(id);
+            let shown = match is_doubted {
+                true => old.last_entries(),
+                false => Vec::new(),
             };
-            let finish = |old: &Shard| import.finish(&self.store, index, old, &shown);
-            taken = self.replace(worker, id, finish).map(|()| 0);
-            if matches!(taken, Err(Error::Damaged(Import::FORKED))) {
-                self.report(id, Report::Forked);
-                return Ok(());
+            match self.listener.before_replace(id) {
+                Ok(()) => {
+                    let arrival = Arrival {
+                        import,
+                        index,
+                        old,
+                        shown,
+                    };
+                    worker.arrivals.push((id, arrival));
+                    return Ok(());
+                }
+                Err(error) => taken = Err(error.into()),
             }
-            import = Import::new(&self.store, id);
         }
         worker.imports.insert(id, (import, 0));
+        self.report_imported(id, taken)
+    }
+
+    /// Puts the snapshots that have come whole in the place of their shards' states.
+    pub(super) fn take_in_arrivals(&self, worker: &mut Worker) -> Result<(), Error> {
+        let (ids, arrivals): (Vec<_>, Vec<_>) = worker.arrivals.drain(..).unzip();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let mut all_taken = match self.store.take_in(&arrivals) {
+            Err(error) if error.is_disk_full() => Vec::new().into_iter(),
+            taken => taken?.into_iter(),
+        };
+        for id in ids {
+            let no_room = || Err(Error::Io(std::io::ErrorKind::StorageFull.into()));
+            let taken = all_taken.next().unwrap_or_else(no_room);
+            match taken.and_then(|new| self.go_on_from(worker, id, new, false)) {
+                Err(Error::Damaged(Import::FORKED)) => self.report(id, Report::Forked),
+                taken => {
+                    worker.imports.insert(id, (Import::new(&self.store, id), 0));
+                    self.report_imported(id, taken.map(|()| 0))?;
+                }
+            }
+            self.replica(id).lock().report_damage(&*self.listener);
+        }
+        Ok(())
+    }
+
+    fn report_imported(&self, id: ShardId, taken: Result<u64, Error>) -> Result<(), Error> {
         let next = match taken {
             Err(Error::Damaged(_)) => None,
             Err(error) if error.is_disk_full() => None,
@@ -171,7 +211,19 @@ impl Machine {
             true => self.listener.rewinding(id),
             false => self.listener.before_replace(id)?,
         }
-        let new = Replica::new(id, new(&self.shard(id))?);
+        let new = new(&self.shard(id))?;
+        self.go_on_from(worker, id, new, is_rewinding)
+    }
+
+    /// Lets go of all that belongs to a shard's old state, now that `new` has its place on the disk.
+    fn go_on_from(
+        &self,
+        worker: &mut Worker,
+        id: ShardId,
+        new: Shard,
+        is_rewinding: bool,
+    ) -> Result<(), Error> {
+        let new = Replica::new(id, new);
         // The old copy is gone, so no error here can be waited out.
         new.shard
             .review_dead_ends()
@@ -181,9 +233,7 @@ impl Machine {
         worker.discards.remove(&id);
         worker.merges.remove(&id);
         worker.scrub.take_if(|(scrubbed, _)| *scrubbed == id);
-        for flush in worker.flushes.remove(&id).unwrap_or_default() {
-            self.release(flush);
-        }
+        self.drop_flushes(&mut worker.due, id);
         match is_rewinding {
             true => self.listener.rewinding(id),
             false => self.listener.replaced(id),
@@ -191,7 +241,7 @@ impl Machine {
         Ok(())
     }
 
-    fn report(&self, id: ShardId, report: Report) {
+    pub(super) fn report(&self, id: ShardId, report: Report) {
         let replica = self.replica(id);
         let _in_order = replica.lock();
         self.listener.report(id, report);

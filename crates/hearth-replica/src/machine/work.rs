@@ -1,15 +1,14 @@
-//! The machine's slow work: flushes, snapshots, merges and scrubbing.
+//! The machine's slow work: snapshots, [rounds](super::rounds) of flushes, merges and scrubbing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use hearth_store::state::{Export, Flush, Import, Merges, Scrub};
+use hearth_store::state::{Arrival, Export, Import, Merges, Scrub};
 
+use super::rounds::Due;
 use super::{Error, Machine};
 use crate::ShardId;
-use crate::consensus::Report;
 
 /// A round of the scrub reads from the device if the last that did began this many upkeeps ago. So a small
 /// state does not keep the disk busy.
@@ -19,7 +18,6 @@ const FIRST_ROUND_STEPS: usize = 16;
 
 /// Work on one shard that waits for the disk.
 pub(super) enum Job {
-    Flush(Flush),
     Export {
         export: u64,
         number: u64,
@@ -37,6 +35,16 @@ pub(super) enum Job {
     Weigh,
 }
 
+impl Job {
+    /// Whether it may put another state in the place of the shard's.
+    pub(super) fn replaces(&self) -> bool {
+        matches!(
+            self,
+            Self::Discard(_) | Self::Reopen | Self::Rewind | Self::Import { last: true, .. }
+        )
+    }
+}
+
 /// What becomes of a copy that is given up.
 pub(super) enum Fate {
     Erased,
@@ -49,8 +57,9 @@ pub(super) enum Fate {
 /// What lasts from one job to the next.
 #[derive(Default)]
 pub(super) struct Worker {
-    /// The flushes that wait for room on the disk, in order.
-    pub(super) flushes: BTreeMap<ShardId, VecDeque<Flush>>,
+    pub(super) due: Due,
+    /// The snapshots whose last chunks are among the jobs in hand.
+    pub(super) arrivals: Vec<(ShardId, Arrival)>,
     /// The copies that are given up, and wait for room to record that.
     pub(super) discards: BTreeMap<ShardId, Fate>,
     pub(super) exports: BTreeMap<(ShardId, u64), Export>,
@@ -58,7 +67,7 @@ pub(super) struct Worker {
     pub(super) imports: BTreeMap<ShardId, (Import, u32)>,
     pub(super) merges: BTreeMap<ShardId, Merges>,
     /// The shards that may have layers to merge, which take turns.
-    merging: VecDeque<ShardId>,
+    pub(super) merging: VecDeque<ShardId>,
     pub(super) scrub: Option<(ShardId, Scrub)>,
     /// Whether the scrub has been round every shard since the start.
     has_scrubbed: bool,
@@ -71,17 +80,51 @@ impl Machine {
     /// Does one piece of slow work, and says whether there was any. An error means that the node
     /// must stop.
     pub fn work(&self) -> Result<bool, Error> {
+        Ok(self.serve()? | self.store()? || self.tidy()?)
+    }
+
+    /// The part of [that](Self::work) which a shard or a peer waits for: the jobs that are queued.
+    pub fn serve(&self) -> Result<bool, Error> {
         let mut worker = self.worker.lock();
-        Ok(self.run_job(&mut worker)? || self.merge(&mut worker)?)
+        let (queued, mut replaced) = (self.jobs.lock().len(), Vec::new());
+        for _ in 0..queued {
+            let Some((id, job)) = self.jobs.lock().pop_front() else {
+                break;
+            };
+            // It has syncs of its own, so a round gets its turn before the next.
+            let is_slow = matches!(job, Job::Discard(_));
+            replaced.extend(job.replaces().then_some(id));
+            self.run_job(&mut worker, id, job)
+                .inspect_err(|_| self.give_up(&replaced))?;
+            if is_slow {
+                break;
+            }
+        }
+        self.take_in_arrivals(&mut worker)
+            .inspect_err(|_| self.give_up(&replaced))?;
+        self.parked.write().retain(|id| !replaced.contains(id));
+        Ok(queued > 0)
+    }
+
+    /// Lets nobody wait for shards whose state may be neither the old nor the new. The node is stopping.
+    fn give_up(&self, replaced: &[ShardId]) {
+        for id in replaced {
+            self.replica(*id).lock().retire();
+            self.parked.write().remove(id);
+        }
+    }
+
+    /// The part that nothing waits for: a step of merging, and one of settling the redo files.
+    pub fn tidy(&self) -> Result<bool, Error> {
+        let mut worker = self.worker.lock();
+        Ok(self.merge(&mut worker)? | self.store.settle()?)
     }
 
     /// Tries again what found the disk full, scrubs a little of what is stored, and logs damage
     /// that has been met. Call it about once a second. An error means that the node must stop.
     pub fn upkeep(&self) -> Result<(), Error> {
         let mut worker = self.worker.lock();
-        for id in Vec::from_iter(worker.flushes.keys().copied()) {
-            self.flush(&mut worker, id, true)?;
-        }
+        self.keep_up_rounds(&mut worker)?;
         for (id, fate) in std::mem::take(&mut worker.discards) {
             self.discard(&mut worker, id, fate)?;
         }
@@ -108,6 +151,7 @@ impl Machine {
         let Ok(names) = self.store.file_names() else {
             return Ok(());
         };
+        self.store.outlive_deleted(&names)?;
         for replica in self.all_replicas().values() {
             let shard = replica.lock().shard.clone();
             if shard.restore_deleted(&names)? {
@@ -158,21 +202,8 @@ impl Machine {
         Ok(false)
     }
 
-    /// Returns once the first `count` jobs of the queue have run, on this thread or another.
-    pub(super) fn run_jobs(&self, count: usize) -> Result<(), Error> {
-        let mut worker = self.worker.lock();
-        (0..count).try_for_each(|_| self.run_job(&mut worker).map(drop))
-    }
-
-    fn run_job(&self, worker: &mut Worker) -> Result<bool, Error> {
-        let Some((id, job)) = self.jobs.lock().pop_front() else {
-            return Ok(false);
-        };
+    fn run_job(&self, worker: &mut Worker, id: ShardId, job: Job) -> Result<(), Error> {
         let done = match job {
-            Job::Flush(flush) => {
-                worker.flushes.entry(id).or_default().push_back(flush);
-                self.flush(worker, id, false)
-            }
             Job::Export { export, number } => (self.export(worker, id, (export, number)))
                 .inspect_err(|_| self.replica(id).lock().renew_flaw()),
             Job::EndExport(export) => {
@@ -192,75 +223,10 @@ impl Machine {
         };
         unless_damaged(done)?;
         self.replica(id).lock().report_damage(&*self.listener);
-        Ok(true)
-    }
-
-    /// Runs a shard's flushes in order, until one finds the disk full.
-    fn flush(&self, worker: &mut Worker, id: ShardId, is_retry: bool) -> Result<(), Error> {
-        let mut flushes = worker.flushes.remove(&id).unwrap_or_default();
-        while let Some(flush) = flushes.pop_front() {
-            let is_first = flush.shard().head().index == 0;
-            let before = self.listener.before_flush(id).map_err(Error::from);
-            let flushed = match before.and_then(|()| flush.run()) {
-                Err(error) if error.is_disk_full() => {
-                    if !is_retry {
-                        tracing::warn!(shard = %id, "the disk is full; a checkpoint waits for room");
-                    }
-                    flushes.push_front(flush);
-                    worker.flushes.insert(id, flushes);
-                    break;
-                }
-                // The next flush would be stored without this one's changes.
-                flushed => flushed.inspect_err(|_| flush.shard().condemn("a flush failed")),
-            };
-            self.release(flush);
-            let Some(flushed) = unless_damaged(flushed)? else {
-                continue;
-            };
-            if is_first {
-                // The next start does this too.
-                self.store.set_aside_others(&self.shard(id)).ok();
-            }
-            let replica = self.replica(id);
-            let mut replica = replica.lock();
-            replica.note_digest();
-            self.listener.report(id, Report::Flushed(flushed.index));
-            drop(replica);
-            self.listener.checkpointed(id, &flushed);
-        }
-        let new = || Merges::new(self.shard(id));
-        let merges = worker.merges.entry(id).or_insert_with(new);
-        while (merges.are_late() || self.has_many_layers())
-            && merges.step(self.budget.chunk_bytes)?
-        {}
-        if !worker.merging.contains(&id) {
-            worker.merging.push_back(id);
-        }
         Ok(())
     }
 
-    fn has_many_layers(&self) -> bool {
-        let replicas = self.all_replicas().into_values();
-        let layers = replicas.map(|replica| replica.lock().shard.layer_count());
-        layers.sum::<usize>() > self.budget.layers
-    }
-
-    /// Frees a flush's memory, and reports the commands that were held back for it.
-    pub(super) fn release(&self, flush: Flush) {
-        let size_bytes = flush.size_bytes();
-        drop(flush);
-        self.trim();
-        if self.frozen_bytes.fetch_sub(size_bytes, SeqCst) > self.budget.frozen_bytes {
-            for replica in self.all_replicas().values() {
-                let mut replica = replica.lock();
-                if !self.is_under_pressure() {
-                    replica.report_applied(&*self.listener);
-                }
-            }
-        }
-    }
-
-    fn trim(&self) {
+    pub(super) fn trim(&self) {
         let replicas = self.all_replicas().into_values();
         let shards = replicas.map(|replica| replica.lock().shard.clone());
         self.store.trim(self.budget.cache_bytes, shards);
@@ -268,7 +234,7 @@ impl Machine {
 }
 
 /// Sets damage apart from the errors that stop a node.
-fn unless_damaged<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(super) fn unless_damaged<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     match result {
         Err(Error::Damaged(_)) => Ok(None),
         result => result.map(Some),

@@ -8,6 +8,7 @@ mod model;
 mod node;
 mod private;
 mod recovery;
+mod rounds;
 mod serving;
 mod snapshots;
 mod stopping;

@@ -1,6 +1,7 @@
 //! The threads that run the machine: some apply commands, and one does its background work.
 
 use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
@@ -24,6 +25,12 @@ use crate::node::attest;
 const AHEAD_POSTS: usize = 4;
 /// Results wait at most this long for those of further live commands.
 const RESULTS_WAIT: Duration = Duration::from_millis(1);
+/// How often a thread that holds back a parked shard's tasks looks whether it may go on.
+const PARKED_PERIOD: Duration = Duration::from_millis(2);
+/// After a round, the disk is left to the log and the texts for this many times as long as the round waited.
+const REST_SHARES: u32 = 3;
+/// But for no longer than this.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 /// How often the background thread sees to the machine's upkeep.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
@@ -37,6 +44,8 @@ pub(super) struct Applier {
     pub(super) ahead: SyncSender<Arc<Ahead>>,
     /// How long each shard's last command waited to be applied.
     pub(super) queued: RefCell<HashMap<ShardId, Duration>>,
+    /// The tasks of each shard whose state is being replaced, in order.
+    pub(super) held: RefCell<BTreeMap<ShardId, VecDeque<Work>>>,
 }
 
 impl Applier {
@@ -45,8 +54,12 @@ impl Applier {
         let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
         let (mut gauge, mut passed_on) = (Gauge::new(&self.node.pressure), Instant::now());
         loop {
+            self.resume_parked(&mut replies)?;
             let arrived = match agenda.is_empty() {
-                true => work.recv().map_err(TryRecvError::from),
+                true if self.held.borrow().is_empty() => work.recv().map_err(TryRecvError::from),
+                true => work
+                    .recv_timeout(PARKED_PERIOD)
+                    .or_else(|_| work.try_recv()),
                 false => work.try_recv(),
             };
             let now = Instant::now();
@@ -106,7 +119,24 @@ impl Applier {
         Ok(())
     }
 
+    /// Does the tasks that were held back, of the shards that have their new state.
+    fn resume_parked(&self, replies: &mut Replies) -> anyhow::Result<()> {
+        let is_free = |shard: &ShardId, _: &mut _| !self.node.machine.is_parked(*shard);
+        let free = Vec::from_iter(self.held.borrow_mut().extract_if(.., is_free));
+        for (_, tasks) in free {
+            (tasks.into_iter()).try_for_each(|work| self.perform(work, replies, &mut || {}))?;
+            self.herald.pass_on_results();
+            replies.send(&self.node.peers);
+        }
+        Ok(())
+    }
+
     fn perform(&self, work: Work, replies: &mut Replies, pause: Pause) -> anyhow::Result<()> {
+        if self.held.borrow().contains_key(&work.shard) || self.node.machine.is_parked(work.shard) {
+            let mut held = self.held.borrow_mut();
+            held.entry(work.shard).or_default().push_back(work);
+            return Ok(());
+        }
         let began = is_live_command(&work).then(thread_time);
         let Work {
             shard,
@@ -218,16 +248,26 @@ impl Applier {
 
 /// Flushes, merges and moves snapshots, until the apply threads stop.
 pub(super) fn work_in_background(node: &Node, wakes: Receiver<()>) -> anyhow::Result<()> {
-    let mut upkeep_at = Instant::now();
+    let machine = &node.machine;
+    let (mut upkeep_at, mut round_at) = (Instant::now(), Instant::now());
     loop {
         if Instant::now() >= upkeep_at {
-            node.machine.upkeep()?;
+            machine.upkeep()?;
             upkeep_at = Instant::now() + UPKEEP_PERIOD;
         }
-        let rest_until = if node.machine.work()? {
-            Instant::now()
-        } else {
-            upkeep_at
+        let mut has_worked = machine.serve()?;
+        let (began, used) = (Instant::now(), thread_time());
+        let is_resting = began < round_at && !machine.has_much_due();
+        if !is_resting && machine.store()? {
+            let waited = (began.elapsed()).saturating_sub(thread_time().saturating_sub(used));
+            round_at = Instant::now() + (waited * REST_SHARES).min(LONGEST_REST);
+            has_worked = true;
+        }
+        has_worked |= machine.tidy()?;
+        let rest_until = match (has_worked, is_resting) {
+            (true, _) => Instant::now(),
+            (false, true) => upkeep_at.min(round_at),
+            (false, false) => upkeep_at,
         };
         let woken = wakes.recv_timeout(rest_until.saturating_duration_since(Instant::now()));
         if woken == Err(RecvTimeoutError::Disconnected) {

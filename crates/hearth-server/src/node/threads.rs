@@ -183,6 +183,7 @@ impl Opened {
                 background: background.clone(),
                 ahead: ahead.clone(),
                 queued: Default::default(),
+                held: Default::default(),
             };
             threads.spawn("apply", Priority::Working, move |_| {
                 applier.run(waiting_work)

@@ -240,13 +240,19 @@ impl<M: Machine> Cluster<M> {
                 process.scrub_log()?;
             }
         }
+        let syncs = node.disk.syncs();
         process.step_machine(
             id,
-            has_disk,
+            has_disk && now_ms >= process.syncs_until_ms,
             node.is_harmed,
             &mut self.oracle,
             &mut self.rng,
         )?;
+        if M::HAS_REAL_SYNCS {
+            // The quickest disk takes no step at all.
+            let took_ms = (node.disk.syncs() - syncs) * (node.sync_ms - 1);
+            process.syncs_until_ms = process.syncs_until_ms.max(now_ms) + took_ms;
+        }
         let clock_ms = now_ms + node.clock_ahead_ms;
         process.consensus.read_clocks(clock_ms, now_ms);
         if !std::mem::take(&mut process.has_input) && clock_ms < process.consensus.next_poll_ms() {

@@ -15,6 +15,8 @@ use super::oracle::Oracle;
 pub trait Machine: Sized {
     /// Whether its folder may have some shards' files from one volume, and the rest from another.
     const MIXES_VOLUMES: bool = false;
+    /// Whether it makes the syncs that a server would, so that each takes as long as the disk's do.
+    const HAS_REAL_SYNCS: bool = false;
     /// Recovers from `disk`, and gives each intact shard's flushed index. `seed` is drawn for
     /// this start.
     fn open(disk: Arc<dyn Disk>, seed: u64) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)>;
@@ -22,6 +24,10 @@ pub trait Machine: Sized {
     fn terms(&self) -> BTreeMap<ShardId, u64>;
     /// Does a task, or queues it for [`Machine::work`].
     fn run(&mut self, shard: ShardId, task: Task) -> anyhow::Result<()>;
+    /// Whether a shard's tasks are to be held back, until some [work](Machine::work) is done.
+    fn is_parked(&self, _: ShardId) -> bool {
+        false
+    }
     /// Does one step of background work, if there is any.
     fn work(&mut self) -> anyhow::Result<()>;
     /// Checks all that it has stored, if it checks anything after opening.
@@ -43,6 +49,8 @@ pub(super) struct Process<M> {
     /// Whether a job waits a step for the commands that are decided early, as it does on a server that keeps up.
     awaits_votes: bool,
     has_held_job: bool,
+    /// Until when the syncs of the machine's last work keep it from doing more.
+    pub(super) syncs_until_ms: u64,
 }
 
 /// A crash can come before a job, during it, or between it and the news of it.
@@ -80,6 +88,7 @@ impl<M: Machine> Process<M> {
             has_input: true,
             awaits_votes: seed.is_multiple_of(2),
             has_held_job: false,
+            syncs_until_ms: 0,
         })
     }
 
@@ -140,7 +149,10 @@ impl<M: Machine> Process<M> {
         oracle: &mut Oracle,
         rng: &mut impl Rng,
     ) -> anyhow::Result<()> {
-        while let Some((shard, task)) = self.tasks.pop_front_if(|_| rng.random_bool(0.8)) {
+        while let Some(place) = (self.tasks.iter()).position(|it| !self.machine.is_parked(it.0))
+            && rng.random_bool(0.8)
+        {
+            let (shard, task) = self.tasks.remove(place).expect("it was found");
             let epoch = || Some(self.consensus.status().get(&shard)?.epoch);
             oracle.task(node, shard, &task, epoch);
             self.machine.run(shard, task)?;

@@ -42,6 +42,8 @@ impl Listener for Reports {
 }
 
 impl crate::Machine for Server {
+    const HAS_REAL_SYNCS: bool = true;
+
     fn open(disk: Arc<dyn Disk>, seed: u64) -> anyhow::Result<(Self, BTreeMap<ShardId, u64>)> {
         let budget = Budget {
             cache_bytes: 32 << 10,
@@ -83,6 +85,10 @@ impl crate::Machine for Server {
             _ => {}
         }
         Ok(())
+    }
+
+    fn is_parked(&self, shard: ShardId) -> bool {
+        self.machine.is_parked(shard)
     }
 
     fn work(&mut self) -> anyhow::Result<()> {

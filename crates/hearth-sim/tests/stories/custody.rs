@@ -363,19 +363,20 @@ fn a_crash_in_a_snapshot_and_a_start_without_the_state_cost_no_vote() {
 #[test]
 fn a_replica_that_cannot_read_an_item_which_it_has_yet_to_apply_fetches_a_snapshot() {
     with_3_and_5(|cluster| {
-        // Its second checkpoint waits for the first, and so do all the items after it.
-        cluster.machine(C).unwrap().is_hung = true;
-        for _ in 0..3 {
-            write(cluster, A);
-            cluster.wait(1_000);
-        }
+        let segments = |cluster: &mut Cluster| {
+            let paths = cluster.disk(C).paths().into_iter();
+            Vec::from_iter(paths.filter(|path| path.ends_with(".wal")))
+        };
+        // These fill the machine's backlog, so it is given none of the items after them.
+        cluster.machine(C).unwrap().is_short_of_memory = true;
+        write_many(cluster, A, 60);
+        let last_given = segments(cluster).pop().unwrap();
         write_many(cluster, A, 100);
         cluster.wait(1_000);
-        let mut segments = cluster.disk(C).paths();
-        segments.retain(|path| path.ends_with(".wal"));
-        let file = cluster.disk(C).open(&segments[1]).unwrap();
+        let next = segments(cluster).into_iter().find(|it| *it > last_given);
+        let file = cluster.disk(C).open(&next.unwrap()).unwrap();
         file.write_at(4_000, &[0; 2_000]).unwrap();
-        cluster.machine(C).unwrap().is_hung = false;
+        cluster.machine(C).unwrap().is_short_of_memory = false;
         converge(cluster);
         assert_eq!((cluster.life(C), cluster.summary().snapshots), (1, 1));
     });

@@ -15,6 +15,7 @@ mod old_forks;
 mod reboots;
 mod recovery;
 mod replication;
+mod slow_disks;
 mod storms;
 mod tickets;
 

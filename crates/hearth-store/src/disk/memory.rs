@@ -36,6 +36,7 @@ struct Device {
     writes_left: Option<u64>,
     /// How many more changes succeed before all fail.
     changes_left: Option<u64>,
+    syncs: u64,
 }
 
 #[derive(Clone, Default)]
@@ -135,6 +136,11 @@ impl MemoryDisk {
         let device = &mut *self.device.lock();
         let inode = device.inodes.get_mut(&device.names[&self.path(name)]);
         inode.expect("a name has its file").rotten = Some(offset);
+    }
+
+    /// How many syncs of files and folders it has made.
+    pub fn syncs(&self) -> u64 {
+        self.device.lock().syncs
     }
 
     /// The path of every file on the disk. They can be opened through the outermost folder.
@@ -247,6 +253,7 @@ impl Disk for MemoryDisk {
     fn sync(&self) -> io::Result<()> {
         let device = &mut *self.device.lock();
         device.begin_change()?;
+        device.syncs += 1;
         let is_mine = |path: &str| self.name_of(path).is_some();
         device.durable_names.retain(|path, _| !is_mine(path));
         for (path, id) in device.names.iter().filter(|(path, _)| is_mine(path)) {
@@ -339,6 +346,7 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.device.lock().syncs += 1;
         self.change(|inode, _| {
             let clean = inode.dirty_from.min(inode.durable.len());
             inode.durable.truncate(clean);

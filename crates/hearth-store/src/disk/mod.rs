@@ -7,6 +7,7 @@
 #[cfg(any(test, feature = "memory-disk"))]
 mod memory;
 mod real;
+mod scratch;
 
 use std::io;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 #[cfg(any(test, feature = "memory-disk"))]
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
+pub(crate) use scratch::Scratch;
 
 /// One folder of files.
 pub trait Disk: Send + Sync {

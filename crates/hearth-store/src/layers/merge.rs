@@ -100,7 +100,7 @@ impl Merge {
         Ok(true)
     }
 
-    /// Ends the file and syncs it, once no rows are left.
+    /// Ends the file, once no rows are left.
     pub(crate) fn finish(self) -> io::Result<Layer> {
         self.output.finish(self.note)
     }

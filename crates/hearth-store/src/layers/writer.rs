@@ -69,7 +69,7 @@ impl LayerWriter {
         &self.previous
     }
 
-    /// Ends the file, and syncs it.
+    /// Ends the file, but does not sync it.
     pub(crate) fn finish(mut self, note: Vec<u8>) -> io::Result<Layer> {
         if !self.block.is_empty() {
             self.close_block()?;
@@ -83,7 +83,7 @@ impl LayerWriter {
         }
         let checksum = self.out.extent()?.checksum.to_le_bytes();
         self.out.push(&[&start[..], &checksum].concat())?;
-        self.layer.extent = self.out.sync()?;
+        self.layer.extent = self.out.extent()?;
         Ok(self.layer)
     }
 

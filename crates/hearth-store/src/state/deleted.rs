@@ -3,7 +3,7 @@
 
 use std::io;
 
-use super::{Shard, Store, folder};
+use super::{Shard, Store};
 use crate::Error;
 
 impl Store {
@@ -17,15 +17,13 @@ impl Shard {
     /// Writes each of its files again that is not among `names`, and says whether there was one. The copy
     /// must then be [reopened](Store::reopen). No flush or merge may be running.
     pub fn restore_deleted(&self, names: &[String]) -> Result<bool, Error> {
-        let (space, rows) = (&self.space, self.space.rows());
-        let Ok(log) = space.check().and_then(|()| space.log()) else {
+        let space = &self.space;
+        if space.check().is_err() || self.head().index == 0 {
             return Ok(false);
-        };
-        let layers = (rows.0.iter()).map(|it| (space.name(it.span, folder::LAYER), &it.file));
-        let files = layers.chain([(folder::log(space.shard, space.number), log)]);
-        let mut is_any = false;
+        }
+        let (files, mut is_any) = (space.files(self.head()).into_iter(), false);
         // The log comes last, since it alone is written to if this copy goes on.
-        for (name, file) in files.filter(|(name, _)| names.binary_search(name).is_err()) {
+        for (name, file, _) in files.filter(|(name, ..)| names.binary_search(name).is_err()) {
             match file
                 .restore(&*space.commons.disk, &name)
                 .map_err(Error::from)

@@ -1,4 +1,7 @@
-//! Making a frozen shard durable, and computing its roots on the way.
+//! Writing a frozen shard, and computing its roots on the way.
+//!
+//! Flushes that have waited together become one layer. Each is first written to a layer in memory, on top of
+//! those before it, by the code that writes a single one. So its blocks, roots and digest are the same.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,10 +21,13 @@ use super::stored::{self, Stored};
 use super::{keys, verdicts};
 use crate::Error;
 use crate::codec::{self, Take};
-use crate::file::Appender;
-use crate::layers::{Key, LayerWriter, Span};
+use crate::file::{Appender, BlockFile};
+use crate::layers::{Key, Layer, LayerWriter, Merge, Rows, Span};
 
-/// What changed in a shard between two checkpoints. Any thread may run it, while the shard goes on.
+/// The most flushes that become one layer. Each row is compared with one of each.
+const MOST_FLUSHES: usize = 128;
+
+/// What changed in a shard between two checkpoints. Any thread may store it, while the shard goes on.
 pub struct Flush {
     pub(super) shard: Arc<Shard>,
     pub(super) index: u64,
@@ -51,37 +57,75 @@ impl Flush {
         &self.shard
     }
 
-    /// About how much memory stays in use until it has run.
+    /// About how much memory stays in use until it is stored.
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
 
-    /// Stores it all, or after a crash none of it. If the disk is full it can be run again.
-    pub fn run(&self) -> Result<Flushed, Error> {
-        let (space, before) = (&self.shard.space, self.shard.head());
-        let span = Span {
-            after: before.index,
-            index: self.index,
-        };
-        let store = || match span.index > span.after {
-            true => self.store(before, span),
-            false if self.groups.is_empty() => Ok(before),
-            false => Err(Error::Damaged("checkpoints are out of order")),
-        };
-        let head = space.guard(store);
-        if head.as_ref().is_err_and(Error::is_disk_full) {
-            space.drop_draft(span)?;
+    /// Writes one copy's `flushes`, or the first few, after the head `before`. Gives the head after each, and
+    /// the draft of their layer unless all were stored already. It syncs nothing.
+    pub(super) fn write_all(
+        flushes: &[Self],
+        before: Head,
+    ) -> Result<(Vec<Head>, Option<Layer>), Error> {
+        let (first, space) = (&flushes[0], &flushes[0].shard.space);
+        if first.index <= before.index {
+            return match first.groups.is_empty() {
+                true => Ok((vec![before], None)),
+                false => Err(Error::Damaged("checkpoints are out of order")),
+            };
         }
-        Ok(self.stored(head?))
+        let (mut heads, mut rows) = (Vec::<Head>::new(), space.rows());
+        let stored_count = rows.0.len();
+        for flush in flushes.iter().take(MOST_FLUSHES) {
+            let before = heads.last().copied().unwrap_or(before);
+            let written = match flushes.len() {
+                _ if flush.index <= before.index => break,
+                1 => {
+                    let write = |file| flush.write(before, &rows, file);
+                    let (head, layer) = in_draft(space, flush.span(before), write)?;
+                    return Ok((vec![head], Some(layer)));
+                }
+                _ => flush.write(before, &rows, BlockFile::in_memory()),
+            };
+            let (head, layer) = match written {
+                // Those before it are stored, as they would have been one by one.
+                Err(Error::Damaged(_)) if !heads.is_empty() => break,
+                written => written?,
+            };
+            heads.push(head);
+            rows = Arc::new(rows.with(layer));
+        }
+        let layers = &rows.0[stored_count..];
+        let layer = in_draft(space, Merge::span_of(layers), |file| {
+            let mut merge = Merge::new(layers, file)?;
+            while merge.step(usize::MAX)? {}
+            Ok(merge.finish()?)
+        })?;
+        Ok((heads, Some(layer)))
     }
 
-    fn store(&self, before: Head, span: Span) -> Result<Head, Error> {
+    fn span(&self, before: Head) -> Span {
+        Span {
+            after: before.index,
+            index: self.index,
+        }
+    }
+
+    /// Adds its blocks to the log, and writes its rows to `file`, as a layer on top of `rows`.
+    fn write(
+        &self,
+        before: Head,
+        rows: &Arc<Rows>,
+        file: BlockFile,
+    ) -> Result<(Head, Layer), Error> {
         let space = &self.shard.space;
-        let rows = self.groups.iter().map(FrozenGroup::rows).sum::<usize>();
+        let count = self.groups.iter().map(FrozenGroup::rows).sum::<usize>();
         let mut writer = Writer {
             space,
+            rows,
             blocks: space.log_to_write()?.append(before.log),
-            layer: LayerWriter::new(space.draft(span)?, span, rows as u64),
+            layer: LayerWriter::new(file, self.span(before), count as u64),
             batch: Batch::default(),
             digest: digest::begin(before.digest, self.progress.rules),
             rules: self.progress.rules,
@@ -101,17 +145,16 @@ impl Flush {
             index: self.index,
             digest: digest::end(before.digest, writer.digest, self.progress.rules),
             progress: self.progress,
-            log: writer.blocks.sync()?,
+            log: writer.blocks.extent()?,
             epoch: self.epoch,
             term: self.term,
         };
         let note = [&codec::encode(&head)[..], &self.stops, &self.results.0].concat();
-        space.add(writer.layer.finish(note)?)?;
-        Ok(head)
+        Ok((head, writer.layer.finish(note)?))
     }
 
-    /// Lets memory know what it need no longer hold.
-    fn stored(&self, head: Head) -> Flushed {
+    /// Lets memory know what it need no longer hold, once the round that gave `head` is committed.
+    pub fn stored(&self, head: Head) -> Flushed {
         let (space, commons) = (&self.shard.space, &self.shard.space.commons);
         let mut devices = space.unflushed_devices.lock();
         for group in &self.groups {
@@ -141,6 +184,19 @@ impl Flush {
             groups: advanced.map(|group| group.id).collect(),
         }
     }
+}
+
+/// Has `write` fill a new draft, which is removed if the disk is full.
+fn in_draft<T>(
+    space: &Space,
+    span: Span,
+    write: impl FnOnce(BlockFile) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let written = space.draft(span).map_err(Error::from).and_then(write);
+    if written.as_ref().is_err_and(Error::is_disk_full) {
+        space.drop_draft(span)?;
+    }
+    written
 }
 
 /// Rows on their way into order.
@@ -180,6 +236,8 @@ impl Batch {
 /// A flush's two files, as they are written.
 struct Writer<'a> {
     space: &'a Space,
+    /// As the flush before left them.
+    rows: &'a Arc<Rows>,
     blocks: Appender,
     layer: LayerWriter,
     batch: Batch,
@@ -190,9 +248,9 @@ struct Writer<'a> {
 impl Writer<'_> {
     /// Writes a group's rows, but for its head, which goes to `heads`.
     fn group(&mut self, group: &FrozenGroup, heads: &mut Batch) -> Result<(), Error> {
-        let mut stored = self.space.stored(group.number);
+        let mut stored = Stored::new(self.space, self.rows.clone(), group.number);
         let (keys, changes) = (stored.keys, &group.changes);
-        let before = self.space.group(&self.space.rows(), &group.id)?;
+        let before = self.space.group(self.rows, &group.id)?;
         let mut row = before.unwrap_or_else(|| GroupRow::new(group.number));
         for (did, start) in &changes.authors {
             let author = Take(&changes.author_rows[*start..]).bytes()?;

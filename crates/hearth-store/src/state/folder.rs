@@ -9,6 +9,7 @@
 //! | `SHARD.part`, `SHARD-AFTER-INDEX-CHECKSUM.part` | What has come of a snapshot's log and layers |
 //! | `SHARD-SPACE.items.damaged` | The replicated log's items that followed a copy that is set aside |
 //! | any of them, with `.damaged` added | A copy that is set aside, and kept for the operator |
+//! | `NUMBER.redo` | [Copies](super::redo) of what other files may not have synced |
 //! | `SHARD.holes` | Nothing. It marks a shard that has [dead ends](super::DeadEnds). |
 
 use std::io::{self, ErrorKind};
@@ -130,16 +131,31 @@ pub(super) fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     }
 }
 
-/// Removes a space's files. It is gone for good once its log is renamed, and that name stays to
+/// Syncs a file, unless it is gone. Says whether it did.
+pub(super) fn sync_if_there(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        file => file?.sync().map(|()| true),
+    }
+}
+
+/// Removes the files of some spaces. One is gone for good once its log is renamed, and that name stays to
 /// the last, to tell what a crash leaves from a copy that has lost its log.
-pub(super) fn erase(disk: &dyn Disk, shard: ShardId, space: SpaceNo) -> io::Result<()> {
-    let (log, erased) = (log(shard, space), format!("{}-{space}.{ERASED}", shard.0));
-    // There may be no log yet, or no room for a name.
-    disk.rename(&log, &erased).or_else(|_| remove(disk, &log))?;
+pub(super) fn erase(disk: &dyn Disk, spaces: &[(ShardId, SpaceNo)]) -> io::Result<()> {
+    if spaces.is_empty() {
+        return Ok(());
+    }
+    let erased = |&(shard, space): &(ShardId, SpaceNo)| format!("{}-{space}.{ERASED}", shard.0);
+    for it in spaces {
+        let log = log(it.0, it.1);
+        // There may be no log yet, or no room for a name.
+        (disk.rename(&log, &erased(it))).or_else(|_| remove(disk, &log))?;
+    }
     disk.sync()?;
-    remove_all(disk, |name| name.is_in(shard, space) && name.text != erased)?;
+    let is_meant = |name: &Name| spaces.iter().any(|it| name.is_in(it.0, it.1));
+    remove_all(disk, |name| is_meant(name) && name.kind() != ERASED)?;
     disk.sync()?;
-    remove(disk, &erased)
+    spaces.iter().try_for_each(|it| remove(disk, &erased(it)))
 }
 
 /// Renames the files of the shard's spaces that `is_meant` picks, so that no start uses them. Each
@@ -156,6 +172,8 @@ pub(super) fn set_aside(
         tracing::warn!(%shard, first = text, "setting a copy aside as state/*.damaged; `hearth cluster set-aside` lists and frees those files");
     }
     for Name { text, .. } in names {
+        // No redo file knows it by its new name.
+        sync_if_there(disk, &text)?;
         disk.rename(&text, &format!("{text}.{DAMAGED}"))?;
         disk.sync()?;
     }

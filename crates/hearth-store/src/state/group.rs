@@ -155,6 +155,12 @@ pub(super) struct FrozenGroup {
 }
 
 impl FrozenGroup {
+    /// About how much memory it and its pages take.
+    pub(super) fn kept_bytes(&self) -> usize {
+        let pages = self.changes.pages.iter().map(|(_, page)| size_bytes(page));
+        size_of::<Self>() + pages.sum::<usize>()
+    }
+
     /// About how many rows it changes.
     pub(super) fn rows(&self) -> usize {
         let changes = &self.changes;

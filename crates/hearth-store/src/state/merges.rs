@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use super::shard::Shard;
 use crate::Error;
-use crate::layers::Merge;
+use crate::layers::{Layer, Merge};
 
 /// Past this many layers, merging goes before other work.
 const MANY_LAYERS: usize = 32;
 
 /// The merges under way in one copy of a shard.
 pub struct Merges {
-    shard: Arc<Shard>,
+    pub(super) shard: Arc<Shard>,
     /// Each is of layers above those of the one before, and ends first. So a long merge lets no
     /// small layers pile up.
     under_way: Vec<Merge>,
+    /// The drafts that wait for a [round](super::Round::add_merges).
+    pub(super) ended: Vec<Layer>,
     /// Layers up to this checkpoint could not be read, and are left alone.
     flawed_index: u64,
 }
@@ -32,6 +34,7 @@ impl Merges {
         Self {
             shard,
             under_way: Vec::new(),
+            ended: Vec::new(),
             flawed_index: 0,
         }
     }
@@ -39,6 +42,11 @@ impl Merges {
     /// Whether they have fallen far behind the flushes.
     pub fn are_late(&self) -> bool {
         self.shard.layer_count() > MANY_LAYERS
+    }
+
+    /// Whether any waits for a round.
+    pub fn has_ended(&self) -> bool {
+        !self.ended.is_empty()
     }
 
     /// Merges about `limit_bytes` more, and says whether there was anything to do. A merge that
@@ -49,7 +57,8 @@ impl Merges {
             return Ok(false);
         }
         let (rows, last) = (space.rows(), self.under_way.last().map(|it| it.span));
-        let taken_index = last.map_or(0, |span| span.index).max(self.flawed_index);
+        let spans = self.ended.iter().map(|it| it.span).chain(last);
+        let taken_index = spans.fold(self.flawed_index, |most, it| most.max(it.index));
         let taken = rows.0.partition_point(|it| it.span.index <= taken_index);
         // A merge leaves at least half of the free space.
         let chosen = match Merge::choose(&rows.0[taken..], u64::MAX) {
@@ -68,7 +77,8 @@ impl Merges {
                 self.under_way.push(merge);
                 return Ok(());
             }
-            Ok(space.add(merge.finish()?)?)
+            self.ended.push(merge.finish()?);
+            Ok(())
         });
         match stepped {
             Ok(()) => return Ok(true),

@@ -1,7 +1,7 @@
 //! Groups' state: in memory while it is active, and on disk behind that.
 //!
 //! Admitting an edit writes only to memory. At a checkpoint, a [`Shard`] is frozen, and a
-//! [`Flush`] makes what changed durable on another thread: first the log's blocks, and then one
+//! [`Round`] on another thread makes that [`Flush`] durable: first the log's blocks, and then one
 //! layer of rows that includes the shard's [`Head`]. Until that layer has its name nothing points
 //! at the blocks, so a replay of the write-ahead log never sees half of a flush.
 //!
@@ -28,7 +28,9 @@ mod private;
 mod proven;
 mod reader;
 mod recovery;
+mod redo;
 mod results;
+mod round;
 mod rows;
 mod scrub;
 mod shard;
@@ -51,11 +53,14 @@ pub use self::merges::Merges;
 pub use self::posts::Post;
 pub use self::proven::ProvenPages;
 pub use self::reader::{GroupReader, HeadPages};
+pub use self::round::Round;
 pub use self::rows::Head;
 pub use self::scrub::Scrub;
 pub use self::shard::{Admission, Shard};
 pub use self::stamp::Stamp;
 pub use self::stopped::Spending;
 pub use self::store::Store;
-pub use self::transfer::{Decay, Export, Import, LogMark, Mirror, Mirrored, Reading, Sequel};
+pub use self::transfer::{
+    Arrival, Decay, Export, Import, LogMark, Mirror, Mirrored, Reading, Sequel,
+};
 pub use crate::layers::LostRows;

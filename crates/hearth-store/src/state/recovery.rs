@@ -41,7 +41,7 @@ pub(super) fn recover(
         match doubt(names, (id, number), flushed) {
             Some(why) if flushed == 0 => complain(id, why),
             Some(_) => folder::set_aside(disk, id, |space| space == number)?,
-            None => folder::erase(disk, id, number)?,
+            None => folder::erase(disk, &[(id, number)])?,
         }
     }
     Ok(shards)

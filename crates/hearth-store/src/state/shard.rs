@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::desk::{self, Desk};
 use super::digest;
 use super::flush::Flush;
-use super::group::Group;
+use super::group::{FrozenGroup, Group};
 use super::private::Sitting;
 use super::rows::{GroupRow, Head, Progress};
 use super::sheaf::Sheaf;
@@ -129,7 +129,7 @@ impl Shard {
     }
 
     /// Takes all that has changed, as the checkpoint at `index` and `term` of a log of `epoch`.
-    /// Flushes must be run in order.
+    /// Flushes must be stored in order.
     pub fn freeze(self: &Arc<Self>, index: u64, epoch: u64, term: u64) -> Result<Flush, Error> {
         let live = &mut *self.live.lock();
         self.space.check()?;
@@ -141,6 +141,9 @@ impl Shard {
                 .expect("a changed group stays")
                 .freeze(id)
         };
+        let groups = Vec::from_iter(live.changed.drain(..).map(freeze));
+        // Each flush that waits keeps its own version of a page, even of one that has not grown.
+        let kept_bytes = groups.iter().map(FrozenGroup::kept_bytes).sum();
         Ok(Flush {
             shard: self.clone(),
             index,
@@ -149,8 +152,8 @@ impl Shard {
             progress: live.progress,
             stops: self.space.stops.encode(),
             results: self.results(),
-            groups: live.changed.drain(..).map(freeze).collect(),
-            size_bytes: std::mem::take(&mut live.changed_bytes),
+            groups,
+            size_bytes: std::mem::take(&mut live.changed_bytes).max(kept_bytes),
         })
     }
 

@@ -173,12 +173,11 @@ impl Space {
         log.ok_or(Error::Damaged("the log's file is missing"))
     }
 
-    /// The log's file, which is made, durably, if there is none yet.
+    /// The log's file, which is made if there is none yet. The round syncs its name.
     pub(super) fn log_to_write(&self) -> Result<&BlockFile, Error> {
         if self.log.get().is_none() {
             let disk = &*self.commons.disk;
             let log = BlockFile::create(disk, &folder::log(self.shard, self.number))?;
-            disk.sync()?;
             self.log.get_or_init(|| log);
         }
         self.log()
@@ -187,6 +186,17 @@ impl Space {
     /// The rows as the last flush left them. This never waits for the disk.
     pub(super) fn rows(&self) -> Arc<Rows> {
         self.rows.lock().clone()
+    }
+
+    /// The files that are in use up to `head`, each with its name and how much of it is real.
+    pub(super) fn files(&self, head: Head) -> Vec<(String, BlockFile, u64)> {
+        let layer = |it: &Arc<Layer>| {
+            let name = self.name(it.span, folder::LAYER);
+            (name, it.file.clone(), it.extent.size_bytes)
+        };
+        let name = folder::log(self.shard, self.number);
+        let log = (self.log.get()).map(|log| (name, log.clone(), head.log.size_bytes));
+        self.rows().0.iter().map(layer).chain(log).collect()
     }
 
     /// Makes an empty file for a layer.
@@ -198,12 +208,9 @@ impl Space {
         folder::remove(&*self.commons.disk, &self.name(span, folder::DRAFT))
     }
 
-    /// Makes a finished draft durable and then visible, in the place of any layers that it covers.
+    /// Makes a durable layer visible, in the place of any layers that it covers.
     pub(super) fn add(&self, layer: Layer) -> std::io::Result<()> {
         let (disk, span, before) = (&*self.commons.disk, layer.span, self.rows());
-        let names = [folder::DRAFT, folder::LAYER].map(|kind| self.name(span, kind));
-        disk.rename(&names[0], &names[1])?;
-        disk.sync()?;
         *self.rows.lock() = Arc::new(before.with(layer));
         for old in before.0.iter().filter(|old| span.covers(old.span)) {
             self.commons.retired.lock().push(old.clone());
@@ -214,7 +221,7 @@ impl Space {
 
     /// Removes the space's files.
     pub(super) fn erase(&self) -> std::io::Result<()> {
-        folder::erase(&*self.commons.disk, self.shard, self.number)
+        folder::erase(&*self.commons.disk, &[(self.shard, self.number)])
     }
 
     pub(super) fn name(&self, span: Span, kind: &str) -> String {

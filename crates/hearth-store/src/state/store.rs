@@ -6,8 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
+
 use super::folder::{self, Name};
 use super::recovery;
+use super::redo::{Redo, Written};
 use super::rows::Head;
 use super::shard::Shard;
 use super::space::{Commons, Space};
@@ -20,6 +23,7 @@ const VERDICT_PARTS: usize = 8;
 /// All the state that a node keeps. One thread at a time may flush, merge, import and discard.
 pub struct Store {
     pub(super) commons: Arc<Commons>,
+    pub(super) redo: Mutex<Redo>,
     next_space: AtomicU32,
 }
 
@@ -28,13 +32,22 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, BTreeMap<ShardId, Shard>), Error> {
         // A process that was killed may have renamed a layer and not synced.
         disk.sync()?;
+        let (redo, replayed) = Redo::replay(disk.clone())?;
         let mut names = Name::list(&*disk)?;
         names.sort_by_key(Name::space);
         let store = Self {
             next_space: AtomicU32::new(names.last().and_then(Name::space).unwrap_or(0) + 1),
             commons: Arc::new(Commons::new(disk.clone())),
+            redo: Mutex::new(redo),
         };
         let shards = recovery::recover(&store.commons, &names)?;
+        let files = shards.values().flat_map(|it| it.space.files(it.head()));
+        let in_use = files.filter_map(|(name, file, real_bytes)| {
+            let place = replayed.get(&name)?;
+            let place = place.start.min(real_bytes)..place.end.min(real_bytes);
+            Some(Written { name, file, place })
+        });
+        store.redo.lock().resume(&Vec::from_iter(in_use))?;
         shards.values().try_for_each(Shard::review_dead_ends)?;
         Ok((store, shards))
     }

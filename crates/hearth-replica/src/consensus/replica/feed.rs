@@ -13,7 +13,7 @@ const OVERHEAD_BYTES: usize = 128;
 const LAG_MS: u64 = 1_000;
 /// It has caught up when it takes less than this.
 const CAUGHT_UP_MS: u64 = 250;
-/// A machine is stalled once it takes this long to store a checkpoint.
+/// A machine with a checkpoint to store is stalled once it has stored nothing, of any shard, for this long.
 const FLUSH_STALL_MS: u64 = 10_000;
 
 pub(super) struct Feed {
@@ -22,9 +22,9 @@ pub(super) struct Feed {
     pub(super) flushed_index: u64,
     /// A snapshot that an earlier run in this epoch may have stored, on a volume that is away.
     pub(super) incoming: Option<(u64, Position)>,
-    /// The last checkpoint given. The next waits until it is flushed, which bounds frozen state.
+    /// The last checkpoint given. The machine itself bounds what waits to be stored.
     checkpoint_index: u64,
-    /// When it was given.
+    /// Since when there has always been one to store.
     checkpoint_ms: u64,
     pub(super) is_stalled: bool,
     /// The index and size of each command that is given and not yet applied.
@@ -77,9 +77,11 @@ impl Feed {
     }
 
     /// Times one committed item after another until it is applied. Call it at each heartbeat.
-    pub(super) fn watch_lag(&mut self, commit_index: u64, now_ms: u64) {
+    pub(super) fn watch_lag(&mut self, commit_index: u64, host: &Host) {
+        // A round has up to four syncs, each of which may take as long as a write of the log.
+        let (now_ms, limit_ms) = (host.now_ms, FLUSH_STALL_MS + 2 * host.writer.slack_ms());
         self.is_stalled = self.checkpoint_index > self.flushed_index
-            && now_ms - self.checkpoint_ms >= FLUSH_STALL_MS;
+            && now_ms - self.checkpoint_ms.max(host.stored_ms) >= limit_ms;
         if let Some((index, since_ms)) = self.timed {
             if !self.has_applied(index) {
                 self.lags |= now_ms - since_ms >= LAG_MS;
@@ -119,13 +121,13 @@ impl Replica {
                 .stub(index)
                 .expect("nothing is compacted before it is given");
             if stub.kind == kind::CHECKPOINT {
-                if self.feed.checkpoint_index > self.feed.flushed_index
-                    || !host.can_flush(self.shard)
-                    || !self.conclude(host)
-                {
+                if !host.can_flush(self.shard) || !self.conclude(host) {
                     return;
                 }
-                (self.feed.checkpoint_index, self.feed.checkpoint_ms) = (index, host.now_ms);
+                if self.feed.checkpoint_index <= self.feed.flushed_index {
+                    self.feed.checkpoint_ms = host.now_ms;
+                }
+                self.feed.checkpoint_index = index;
                 let term = stub.term;
                 (host.output.tasks).push((self.shard, Task::Checkpoint { index, term }));
                 if self.needs_agreement() {

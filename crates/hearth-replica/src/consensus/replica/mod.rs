@@ -305,6 +305,12 @@ impl Replica {
     }
 
     pub(super) fn report(&mut self, host: &mut Host, report: Report) {
+        // The catalog is stored in the write-ahead log, which may have another disk.
+        if matches!(report, Report::Flushed(_) | Report::Discarded)
+            && self.shard != ShardId::CATALOG
+        {
+            host.stored_ms = host.now_ms;
+        }
         match report {
             Report::Applied(index) => self.feed.on_applied(host, index),
             Report::Reached(mark) => self.on_reached(mark),
@@ -370,8 +376,7 @@ impl Replica {
     pub(super) fn beat(&mut self, host: &mut Host) {
         // After a restart with no majority, a replica answers from what it knows to be committed.
         self.must_save |= self.saved_commit < self.raft.raft_log.committed;
-        self.feed
-            .watch_lag(self.raft.raft_log.committed, host.now_ms);
+        self.feed.watch_lag(self.raft.raft_log.committed, host);
         self.watch_halt(host);
         self.drop_unreadable(host);
         self.watch_leader(host);

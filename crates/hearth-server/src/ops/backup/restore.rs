@@ -266,7 +266,7 @@ fn import(
             }
             (Record::Chunk { bytes, last: true }, Some((shard, index, mut import))) => {
                 import.end(index, &bytes)?;
-                let state = import.finish(store, index, &store.empty_shard(shard), &[])?;
+                let state = import.finish(store, index)?;
                 state.review_dead_ends()?;
                 // With blocks that no node could read, the catalog's word has to do.
                 groups.insert(shard, state.groups().unwrap_or_default());

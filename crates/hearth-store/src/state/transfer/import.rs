@@ -1,10 +1,11 @@
 //! The receiver's side. What has come is kept in *parts*, which no shard uses until all are whole.
+//!
+//! Parts are synced only as they grow large, or [arrive](super::Arrival). What a power cut has left of one is
+//! held against its checksums.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-
-use hearth_core::{Entry, GroupId};
 
 use super::{BLOCKS, Chunk, END, LIST, Listed, MISFIT, REFUSED};
 use crate::disk::Disk;
@@ -15,20 +16,24 @@ use crate::{Error, ShardId, codec};
 
 /// What a node has of a shard's snapshots. It outlasts any one transfer.
 pub struct Import {
-    shard: ShardId,
+    pub(super) shard: ShardId,
     disk: Arc<dyn Disk>,
     /// The files of the snapshot that was listed last.
-    parts: Vec<Part>,
+    pub(super) parts: Vec<Part>,
     /// While that snapshot is coming, the index of its checkpoint.
     index: Option<u64>,
+    /// Whether the folder has not been synced since it was listed.
+    has_new_names: bool,
 }
 
 pub(super) struct Part {
     pub(super) listed: Listed,
     pub(super) name: String,
     pub(super) file: BlockFile,
-    /// How much of it is here, and synced.
+    /// How much of it is here.
     pub(super) held: Extent,
+    /// How much of that is known to be synced.
+    pub(super) synced_bytes: u64,
 }
 
 impl Import {
@@ -42,6 +47,7 @@ impl Import {
             disk: store.commons.disk.clone(),
             parts: Vec::new(),
             index: None,
+            has_new_names: false,
         }
     }
 
@@ -73,70 +79,24 @@ impl Import {
         Ok(wanted(&self.parts).0)
     }
 
+    /// Makes each part durable that has `size_bytes` or more to lose in a power cut.
+    pub fn sync_past(&mut self, size_bytes: u64) -> io::Result<()> {
+        let is_long = |it: &&mut Part| it.held.size_bytes - it.synced_bytes >= size_bytes.max(1);
+        for part in self.parts.iter_mut().filter(is_long) {
+            part.sync()?;
+            if std::mem::take(&mut self.has_new_names) {
+                self.disk.sync()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes the last chunk, which is refused unless every part is whole.
     pub fn end(&mut self, index: u64, chunk: &[u8]) -> Result<(), Error> {
         let is_whole = self.index.take() == Some(index) && wanted(&self.parts).1.is_none();
         let chunk = Chunk::decode(chunk)?;
         let is_end = (chunk.kind, chunk.index) == (END, index);
         (is_whole && is_end).then_some(()).ok_or(REFUSED)
-    }
-
-    /// Puts an [ended](Import::end) snapshot in the place of `old`, durably and in one step. After
-    /// [`Error::Damaged`] or a full disk, `old` stands. It is erased only if both are sound and it is
-    /// the start of the snapshot's history, and is set aside otherwise.
-    ///
-    /// It is refused as [forked](Self::FORKED) if it lacks any of the entries that were `shown`.
-    #[expect(
-        clippy::indexing_slicing,
-        reason = "the first part is the log, which every snapshot has"
-    )]
-    pub fn finish(
-        self,
-        store: &Store,
-        index: u64,
-        old: &Shard,
-        shown: &[(GroupId, Entry)],
-    ) -> Result<Shard, Error> {
-        let (space, disk) = (store.new_space(self.shard), &*self.disk);
-        let log = self.parts.first().ok_or(REFUSED)?;
-        let open = || {
-            for part in &self.parts[1..] {
-                let span = part.listed.span.ok_or(REFUSED)?;
-                disk.rename(&part.name, &space.name(span, folder::LAYER))?;
-            }
-            let head = space.recover(&log.name, &Name::list(disk)?)?;
-            if (head.index, head.log.size_bytes) != (index, log.held.size_bytes) {
-                return Err(REFUSED);
-            }
-            if shown.iter().any(|(group, entry)| space.lacks(group, entry)) {
-                return Err(Error::Damaged(Self::FORKED));
-            }
-            let rows = space.rows();
-            let written = std::iter::once(head.log).chain(rows.0.iter().map(|it| it.extent));
-            if !written.eq(self.parts.iter().map(|part| part.held)) {
-                *space.flaw.lock() = Some("it came with blocks that no node could read");
-            }
-            disk.sync()?;
-            disk.rename(&log.name, &folder::log(self.shard, space.number))?;
-            Ok(head)
-        };
-        let head = match open() {
-            Ok(head) => head,
-            Err(error) => return Err(space.erase().map_or_else(Error::from, |()| error)),
-        };
-        let switch = || {
-            disk.sync()?;
-            let is_superseded = old.damage().or(old.flaw()).or(*space.flaw.lock()).is_none()
-                && old.head().index <= index;
-            old.condemn("it is being replaced");
-            if is_superseded && goes_on_from(&log.file, old)? {
-                old.space.erase()?;
-            }
-            folder::set_aside(disk, self.shard, |number| number != space.number)
-        };
-        // Either copy may be the one that a restart finds, so no error here can be waited out.
-        switch().map_err(io::Error::other)?;
-        Ok(Shard::new(space, head))
     }
 
     /// At most how much space the disk would gain if `old` were erased, and this snapshot whole. One
@@ -185,14 +145,15 @@ impl Import {
                 name,
                 file,
                 held,
+                synced_bytes: 0,
             });
         }
         let kept_bytes: u64 = self.parts.iter().map(|part| part.held.size_bytes).sum();
         if kept_bytes > 0 {
             tracing::info!(shard = %self.shard, kept_bytes, "resuming a snapshot");
         }
-        self.remove_unlisted()?;
-        Ok(self.disk.sync()?)
+        self.has_new_names = true;
+        Ok(self.remove_unlisted()?)
     }
 
     fn remove_unlisted(&self) -> io::Result<()> {
@@ -201,21 +162,6 @@ impl Import {
             name.shard == self.shard && name.kind() == folder::PART && !is_listed
         })
     }
-}
-
-/// Whether `log` has the bytes that `old`'s log ends with, in the same place. Histories that have
-/// parted never join again.
-fn goes_on_from(log: &BlockFile, old: &Shard) -> io::Result<bool> {
-    const COMPARED_BYTES: u64 = 64 << 10;
-    let Ok(own) = old.space.log() else {
-        return Ok(true);
-    };
-    let end = old.log_bytes().saturating_sub(COMPARED_BYTES)..old.log_bytes();
-    let goes_on = own.read_as_it_is(end.clone())? == log.read_as_it_is(end)?;
-    if !goes_on {
-        tracing::error!(shard = %old.space.shard, "a snapshot differs from what this node had stored");
-    }
-    Ok(goes_on)
 }
 
 /// The first position that `parts` lack, and the place of its part.
@@ -238,17 +184,23 @@ impl Part {
         }
     }
 
-    /// Adds blocks, durably, and says whether it may still become the sender's file.
+    /// Adds blocks, and says whether it may still become the sender's file.
     pub(super) fn append(&mut self, blocks: &[u8]) -> io::Result<bool> {
         let mut out = self.file.append(self.held);
         out.push_span(blocks)?;
-        self.held = out.sync()?;
+        self.held = out.extent()?;
         Ok(!blocks.is_empty() && self.held.may_grow_into(self.listed.whole))
+    }
+
+    pub(super) fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()?;
+        self.synced_bytes = self.held.size_bytes;
+        Ok(())
     }
 
     /// Drops what it holds, which is not the sender's, and so ends the transfer.
     pub(super) fn start_again<T>(&mut self) -> Result<T, Error> {
-        self.held = Extent::default();
+        (self.held, self.synced_bytes) = (Extent::default(), 0);
         self.file.salvage(self.held, 0)?;
         Err(REFUSED)
     }

@@ -187,6 +187,7 @@ impl Mirror {
                 name,
                 file,
                 held,
+                synced_bytes: held.size_bytes,
             })
         };
         let mut parts = (target.named().map(part)).collect::<Result<Vec<_>, Error>>()?;
@@ -232,7 +233,9 @@ impl Mirror {
     )]
     fn append(&mut self, place: usize, blocks: &[u8]) -> io::Result<bool> {
         let part = &mut self.parts[place];
-        if part.append(blocks)? {
+        let may_fit = part.append(blocks)?;
+        part.sync()?;
+        if may_fit {
             return Ok(true);
         }
         let true_one = part.listed.whole;

@@ -18,6 +18,7 @@
     )
 )]
 
+mod arrival;
 mod decay;
 mod export;
 mod holes;
@@ -28,6 +29,7 @@ mod sequel;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::arrival::Arrival;
 pub use self::decay::Decay;
 pub use self::export::Export;
 pub use self::import::Import;

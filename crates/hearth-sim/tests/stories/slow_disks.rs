@@ -1,0 +1,117 @@
+//! Real machines with many busy shards, on disks that make few syncs a second.
+
+use hearth_replica::machine::Command;
+use hearth_replica::{NodeId, ShardId};
+use hearth_sim::{Cluster, Outcome, Server, Settings};
+
+use crate::{A, B, C};
+
+const SHARDS: u16 = 32;
+const SYNC_MS: u64 = 100;
+
+/// Its shards log 8 checkpoints a second, and a slow disk makes 10 syncs.
+fn cluster(log_bytes: u64) -> Cluster<Server> {
+    let mut settings = Settings::small(3);
+    settings.shards = SHARDS;
+    settings.config.checkpoint_ms = 4_000;
+    settings.config.cache_bytes = 1 << 20;
+    (settings.config.log_bytes, settings.config.lagging_log_bytes) = (log_bytes, log_bytes);
+    Cluster::new(settings, 1)
+}
+
+fn propose(cluster: &mut Cluster<Server>, shard: ShardId) -> Option<u64> {
+    let leader = cluster.view(B)?.route(shard).leader?;
+    let command = Command::encode(cluster.now_ms(), 0, true, []);
+    cluster.propose(leader, shard, command)
+}
+
+/// Gives each shard a command a second, and says how many of them are answered a second after the last.
+fn chatter(cluster: &mut Cluster<Server>, seconds: u64) -> u64 {
+    let mut tokens = Vec::new();
+    for turn in 0..seconds * u64::from(SHARDS) {
+        tokens.extend(propose(cluster, ShardId(turn as u16 % SHARDS)));
+        cluster.wait(1_000 / u64::from(SHARDS));
+    }
+    cluster.wait(1_000);
+    let is_saved = |it: &&u64| matches!(cluster.outcome(**it), Some(Outcome::At(_)));
+    tokens.iter().filter(is_saved).count() as u64
+}
+
+fn terms(cluster: &Cluster<Server>) -> u64 {
+    let status = cluster.view(B).unwrap().status();
+    status.values().map(|it| it.term).sum()
+}
+
+fn is_well(cluster: &Cluster<Server>, id: NodeId) -> bool {
+    let view = cluster.view(id).unwrap();
+    view.is_ready() && !view.is_behind() && !view.is_held_up()
+}
+
+#[test]
+fn a_node_with_a_slow_disk_keeps_up_and_can_stand_in_for_one_that_dies() {
+    let cluster = &mut cluster(1 << 20);
+    cluster.set_sync_ms(C, SYNC_MS);
+    chatter(cluster, 30);
+    assert!(is_well(cluster, C));
+    cluster.kill(A);
+    cluster.wait(3_000);
+    assert_eq!(chatter(cluster, 2), 2 * u64::from(SHARDS));
+}
+
+#[test]
+fn nodes_whose_disks_are_all_slow_stay_ready_and_keep_their_leads() {
+    let cluster = &mut cluster(1 << 20);
+    cluster.wait(5_000);
+    for id in cluster.ids() {
+        cluster.set_sync_ms(id, 3 * SYNC_MS);
+    }
+    let before = terms(cluster);
+    for _ in 0..10 {
+        chatter(cluster, 3);
+        assert!(cluster.ids().into_iter().all(|id| is_well(cluster, id)));
+    }
+    assert_eq!(terms(cluster), before);
+}
+
+#[test]
+fn a_disk_is_stalled_when_it_stores_nothing_and_not_when_its_queue_is_long() {
+    let mut settings = Settings::small(3);
+    settings.shards = SHARDS;
+    let mut cluster = crate::Cluster::new(settings, 1);
+    for is_hung in [false, true] {
+        cluster.machine(C).unwrap().is_hung = true;
+        for shard in cluster.shards() {
+            let leader = crate::leader(&cluster, B, shard).unwrap();
+            cluster.propose(leader, shard, "one for each".into());
+        }
+        let mut was_held_up = false;
+        // It stores about one checkpoint a second.
+        for _ in 0..20 {
+            cluster.wait(1_000);
+            cluster.machine(C).unwrap().is_hung = is_hung;
+            cluster.wait(5);
+            cluster.machine(C).unwrap().is_hung = true;
+            was_held_up |= cluster.view(C).unwrap().is_held_up();
+        }
+        assert_eq!(was_held_up, is_hung);
+    }
+}
+
+#[test]
+fn a_node_that_was_away_or_emptied_gains_on_others_whose_disks_are_as_slow() {
+    for is_emptied in [false, true] {
+        let cluster = &mut cluster(if is_emptied { 32 << 10 } else { 1 << 20 });
+        for id in cluster.ids() {
+            cluster.set_sync_ms(id, SYNC_MS);
+        }
+        cluster.kill(C);
+        chatter(cluster, 30);
+        if is_emptied {
+            cluster.swap_disk(C, Default::default());
+        }
+        cluster.start(C);
+        chatter(cluster, 25);
+        assert!(is_well(cluster, C), "emptied: {is_emptied}");
+        assert_eq!(cluster.summary().snapshots >= SHARDS.into(), is_emptied);
+    }
+}
