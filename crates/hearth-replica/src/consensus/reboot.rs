@@ -11,6 +11,7 @@
 //!
 //! A replica that votes alone has nobody to compare logs with. But its disk may be from before the shard
 //! moved or grew, so the node waits until every other has spoken, and could have shown it to be old.
+//! A node that was drained by this disk's own account is no such witness, any more than one that it has never heard of.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,10 +89,21 @@ impl Consensus {
     fn unheard_nodes(&self) -> BTreeSet<NodeId> {
         let listed = self.catalog().nodes().keys().copied();
         (listed.chain(self.record.witness.peers()))
-            .filter(|it| {
-                !self.witnesses.contains(it) && self.catalog().duty(*it) != Some(Duty::Removed)
-            })
+            .filter(|it| !self.witnesses.contains(it) && self.may_hold_shards(*it))
             .collect()
+    }
+
+    /// Whether `node` has a shard, or could be given one without the operator's word.
+    fn may_hold_shards(&self, node: NodeId) -> bool {
+        let catalog = self.catalog();
+        match catalog.duty(node) {
+            Some(Duty::Removed) => false,
+            Some(Duty::Draining | Duty::Leaving) => {
+                (catalog.placements().values()).any(|it| it.nodes.contains(&node))
+                    || self.replicas.values().any(|it| it.may_vote_on(node))
+            }
+            Some(Duty::Serving) | None => true,
+        }
     }
 
     /// Whether the node must hear more of the others before its replicas take part.

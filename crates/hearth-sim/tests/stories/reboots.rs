@@ -1,6 +1,8 @@
 //! Machines that reboot, and so may have been put back from an image.
 
-use super::catalog::{five_nodes_with_three_replicas, place, start_move};
+use hearth_replica::catalog::{Amendment, Duty};
+
+use super::catalog::{amend, five_nodes_with_three_replicas, place, start_move};
 use super::forgetting::leave_bare_majority;
 use super::*;
 
@@ -313,6 +315,26 @@ fn a_shards_only_replica_goes_on_after_a_reboot_once_the_others_have_spoken_or_a
     cluster.kill(A);
     cluster.start(A);
     write(cluster, A);
+}
+
+#[test]
+fn a_shards_only_replica_waits_after_a_reboot_for_a_draining_node_but_not_for_a_drained_one() {
+    for is_drained in [false, true] {
+        let cluster = &mut cluster(3);
+        place(cluster, SHARD, [1]);
+        place(cluster, ShardId::CATALOG, [1]);
+        place(cluster, ShardId(1), [if is_drained { 1 } else { 3 }]);
+        cluster.kill(C);
+        amend(cluster, Amendment::Assign(C, Duty::Draining));
+        cluster.wait(2_000);
+        reboot(cluster, A);
+        cluster.wait(5_000);
+        let awaited = cluster.view(A).unwrap().awaited_nodes();
+        assert_eq!(awaited.contains(&C), !is_drained);
+        if is_drained {
+            write(cluster, A);
+        }
+    }
 }
 
 #[test]

@@ -518,6 +518,11 @@ impl Replica {
         self.members.all().any(|id| id == self.id())
     }
 
+    /// Whether `node` has a vote in any membership that is, or may come to be, in effect.
+    pub(super) fn may_vote_on(&self, node: NodeId) -> bool {
+        (self.possible_members()).any(|it| it.all_voters().any(|id| id.node() == node))
+    }
+
     pub(super) fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.members.voters.iter().map(|id| id.node())
     }
