@@ -19,6 +19,10 @@ pub enum Closes {
     Invite { invite: EditId },
     /// A member revoked a device.
     Key { did: Did, key: PublicKey },
+    /// A member lost a role. Only a private log lists this.
+    Holding { did: Did, role: EditId },
+    /// A role lost the permission to hide posts, and so to read reports. Only their log lists this.
+    Hiding { role: EditId },
 }
 
 /// A closing, by its edit.
@@ -56,7 +60,10 @@ impl Closes {
     /// Whether the two are about one thing, however strict each is.
     pub(crate) fn shares_subject(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Standing { did, .. }, Self::Standing { did: other, .. }) => did == other,
+            (
+                Self::Standing { did, .. },
+                Self::Standing { did: other, .. } | Self::Holding { did: other, .. },
+            ) => did == other,
             (Self::Profile { .. }, Self::Profile { .. }) => true,
             _ => self == other,
         }
@@ -64,6 +71,14 @@ impl Closes {
 }
 
 impl Entry {
+    /// Whether the host may list a new closing of this entry's log with it. A private log's are in its group's log, and show
+    /// as a reader's going.
+    pub fn may_close(&self) -> bool {
+        let from = Some(Standing::Active);
+        self.closes().is_some()
+            || matches!(self.effect, Effect::Standing { from: it, .. } if it == from)
+    }
+
     /// What this entry shuts, if it is a closing.
     pub fn closes(&self) -> Option<Closes> {
         match self.effect {

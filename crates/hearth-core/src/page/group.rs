@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Door, KeyDigest, PinList, Seal, pins, put, seal};
+use super::{Door, KeyDigest, Member, PinList, Seal, pins, put, seal};
 use crate::{
     ChannelNo, Did, EditId, Effect, Entry, GroupId, MemberNo, Note, Permission, Profile, PublicKey,
     RoleNo, RoleSpec, Seq, Standing, Within, text,
@@ -101,7 +101,7 @@ impl Channel {
 }
 
 /// Who reads a private log, besides the owner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub enum Readership {
     /// The holders of a role.
     Holders(RoleNo),
@@ -216,6 +216,26 @@ impl Core {
         };
         let reports = (Within::reports(group), Readership::Moderators);
         (self.channels.iter().filter_map(of)).chain(self.has_reports.then_some(reports))
+    }
+
+    /// Who reads a private log of this group's, if it is one.
+    pub fn readership(&self, within: Within) -> Option<Readership> {
+        match within.is_reports() {
+            true => self.has_reports.then_some(Readership::Moderators),
+            false => Some(Readership::Holders(
+                self.channel(&within.channel)?.1.private?,
+            )),
+        }
+    }
+
+    /// Whether the member with this number and row reads that log. Its own rows may be [behind](crate::rules::private::arrears).
+    pub fn lets_read(&self, within: Within, number: MemberNo, row: &Member) -> bool {
+        let holds = |readers| match readers {
+            Readership::Holders(role) => row.roles.contains(&role),
+            Readership::Moderators => self.grants(&row.roles, Permission::Hide),
+        };
+        row.standing == Standing::Active
+            && (self.readership(within)).is_some_and(|it| number == self.owner || holds(it))
     }
 
     /// The roles whose holders read a private log, as the owner does.

@@ -260,6 +260,8 @@ impl Seal {
                 Closes::Key { did, key } => {
                     format!("the revocation of the device {key} of {}", call(did))
                 }
+                Closes::Holding { did, .. } => format!("the taking of a role from {}", call(did)),
+                Closes::Hiding { .. } => "the change that stopped a role from hiding posts".into(),
             };
             (Waiver::Closing(id), what)
         });

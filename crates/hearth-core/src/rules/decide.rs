@@ -357,13 +357,17 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn actor(&mut self, action: &Action) -> Ruling<MemberNo, L> {
         let number = self.signer.known.member.ok_or(Reason::NotMember)?;
         let now_ms = self.now_ms;
+        let stops_reports = self.rules >= super::private::JOINED_SINCE_RULES;
         let member = self.member(number)?;
         match (member.standing, member.timeout) {
             (Standing::Banned, _) => Err(Reason::Banned.by(member.since).into()),
-            (standing @ (Standing::Left | Standing::Removed), _) => {
+            (standing @ (Standing::Left | Standing::Removed), timeout) => {
                 let since = member.since;
+                let timeout = timeout.filter(|it| stops_reports && it.until_ms > now_ms);
                 match standing == Standing::Left && self.is_report(action)? {
-                    true => Ok(number),
+                    true => {
+                        timeout.map_or(Ok(number), |it| Err(Reason::TimedOut.by(it.seq).into()))
+                    }
                     false => Err(Reason::NotMember.by(since).into()),
                 }
             }

@@ -4,12 +4,16 @@
 //! [guards](crate::Conditions::guards), and a text is rejected if such a reader is in when its turn comes.
 //!
 //! The host goes by its own memo of the author's failures. Like a [note](super::turns), it can only count against an edit.
+//!
+//! A private log's texts are guarded by edits in its group's log, since only those can put its readers out.
 
 use serde::{Deserialize, Serialize};
 
 use super::decide::{Case, Halt, Ruling};
-use super::{Decided, Ledger, Memo};
-use crate::{Action, Did, EditId, Reason, Rejection, Standing};
+use super::returning::twins;
+use super::{Decided, Ledger, Memo, private};
+use crate::page::Readership;
+use crate::{Action, Did, EditId, Permission, Reason, Rejection, Standing, Within};
 
 /// Whom an edit is meant to keep from reading what its author writes next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +28,10 @@ pub enum Exclusion {
     Uninvited,
     /// Those who would join unasked, by a door that needs approval.
     Unapproved,
+    /// A member who is to lose this role. Only private logs keep them out.
+    Dismissed(Did, EditId),
+    /// The holders of a role that is not to hide posts. Only the log of reports keeps them out.
+    Demoted(EditId),
 }
 
 /// The first version of the rules in which the door guards texts.
@@ -87,6 +95,17 @@ impl Exclusion {
         }
     }
 
+    /// Whom this action shuts out of a group's private logs, if anyone.
+    pub fn of_private_logs(action: &Action) -> Option<Self> {
+        if let Action::AssignRole { role, member, on } = *action {
+            return (!on).then_some(Self::Dismissed(member, role));
+        }
+        if let Action::ChangeRole { role, spec, .. } = action {
+            return (!spec.permissions.contains(&Permission::Hide)).then_some(Self::Demoted(*role));
+        }
+        Self::of(action).filter(|it| matches!(it, Self::Banned(_) | Self::Removed(_)))
+    }
+
     /// Whether its edit makes the group private, or keeps it so.
     pub fn is_private(self) -> bool {
         matches!(self, Self::Strangers | Self::Uninvited)
@@ -125,6 +144,7 @@ pub(super) fn note(
     let whom = match Exclusion::of(action) {
         Some(Exclusion::Uninvited) if rules < DOOR_SINCE_RULES => Some(Exclusion::Strangers),
         Some(Exclusion::Unapproved) if rules < DOOR_SINCE_RULES => None,
+        None if rules >= private::JOINED_SINCE_RULES => Exclusion::of_private_logs(action),
         whom => whom,
     };
     if let Some(whom) = whom.filter(|_| Exclusion::fails_by(why, is_resend)) {
@@ -132,10 +152,52 @@ pub(super) fn note(
     }
 }
 
+/// Whether an author's edit in a `group` has failed to shut out someone who reads the private log `within` it, if that
+/// can be told.
+pub(super) fn has_failed_for<L: Ledger>(
+    group: &mut L,
+    within: Within,
+    (author, guard): (Did, EditId),
+) -> Result<Option<bool>, L::Error> {
+    let why = match group.decided(&guard)? {
+        Some(Decided::Rejected(why)) => why,
+        other => return Ok(other.map(|_| false)),
+    };
+    let opens =
+        |group: &mut L, role| {
+            let role = twins::resolve(group, role)?;
+            let core = private::core(group)?;
+            let readers = core.readership(within);
+            let both = core.role(&role).zip(readers);
+            Ok(both.and_then(|((role, _), it)| {
+                core.roles_of(it).contains(&role).then_some((role, it))
+            }))
+        };
+    Ok(Some(match Failed(author, guard).get(group)? {
+        Some(Exclusion::Banned(did) | Exclusion::Removed(did)) => {
+            private::reader(group, within, &did)?.is_some()
+        }
+        Some(Exclusion::Dismissed(did, role)) => {
+            let both = opens(group, role)?.zip(private::reader(group, within, &did)?);
+            both.is_some_and(|((role, _), row)| row.roles.contains(&role))
+        }
+        Some(Exclusion::Demoted(role)) => {
+            matches!(opens(group, role)?, Some((_, Readership::Moderators)))
+        }
+        Some(Exclusion::Strangers | Exclusion::Uninvited | Exclusion::Unapproved) => false,
+        None if Exclusion::fails_by(why, false) => return Ok(None),
+        None => false,
+    }))
+}
+
 impl<L: Ledger> Case<'_, L> {
     /// Whether a text would gain a reader by the failure of this guard. It waits for as long as that
     /// cannot be told, which is for good if earlier rules rejected the guard.
     pub(super) fn has_failed(&mut self, guard: EditId) -> Ruling<bool, L> {
+        let mut judged = self.signer.around.group.iter().flat_map(|it| &it.guards);
+        if let Some(&(_, has_failed)) = judged.find(|it| it.0 == guard) {
+            return Ok(has_failed);
+        }
         let why = match self.decided(&guard)? {
             Some(Decided::Rejected(why)) => why,
             Some(Decided::Saved { .. }) => return Ok(false),
@@ -157,7 +219,7 @@ impl<L: Ledger> Case<'_, L> {
             Some(Exclusion::Banned(did)) => Ok(!self.stands_as(&did, Standing::Banned)?),
             Some(Exclusion::Removed(did)) => self.stands_as(&did, Standing::Active),
             None if Exclusion::fails_by(why, false) => Err(Halt::Waiting(Some(guard))),
-            None => Ok(false),
+            Some(Exclusion::Dismissed(..) | Exclusion::Demoted(_)) | None => Ok(false),
         }
     }
 

@@ -4,6 +4,7 @@
 //! all give the same verdicts and the same numbers. `decide` only reads; this file does all the
 //! writing. Permission is judged here and now, never at the time that an edit claims.
 
+mod around;
 mod closings;
 mod decide;
 mod door;
@@ -36,6 +37,7 @@ mod withdraw;
 
 use std::cell::Cell;
 
+pub use self::around::Around;
 pub use self::closings::{Closing, ClosingAt, LastClosing, ShutAt};
 use self::decide::{Case, Halt};
 pub use self::guards::Exclusion;
@@ -67,15 +69,15 @@ pub fn admit<L: Ledger>(
     run: &OpenRun,
     terms: Terms,
 ) -> Result<Vec<Answer>, L::Error> {
-    admit_from(ledger, run, terms, false)
+    admit_from(ledger, run, terms, Around::default())
 }
 
-/// The same, for a run whose device may be [unvouched](seal::vouching::is_unvouched).
+/// The same, given what the group's log says of the run.
 pub fn admit_from<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
     terms: Terms,
-    is_unvouched: bool,
+    around: Around,
 ) -> Result<Vec<Answer>, L::Error> {
     let (did, key) = (run.run.author, run.run.key);
     let known = ledger.author(&did)?;
@@ -83,7 +85,7 @@ pub fn admit_from<L: Ledger>(
         did,
         key,
         is_revoked: run.is_revoked,
-        is_unvouched,
+        around,
         known: known.clone(),
         has_resent: Cell::new(None),
         has_twins: Cell::new(None),
@@ -130,8 +132,7 @@ struct Signer {
     key: PublicKey,
     /// Whether the key is marked as revoked, which this group's log may not show.
     is_revoked: bool,
-    /// Whether the key's revocation may have been lost.
-    is_unvouched: bool,
+    around: Around,
     /// Their row, which is stored once at the end of the run.
     known: Author,
     /// Whether they have had a [copy](resends) saved, once that has been looked up.
@@ -196,6 +197,7 @@ fn admit_edit<L: Ledger>(
             }
             if rules >= 2 {
                 closings::note(ledger, &entry, rules)?;
+                private::dismissals::note(ledger, &entry, rules)?;
                 seal::note(ledger, &entry)?;
             }
             if rules >= SIGHT_SINCE_RULES {

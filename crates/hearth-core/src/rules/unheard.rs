@@ -10,12 +10,15 @@
 //! Only a carrier may have heard that rejection. So whatever its date, a text is guarded too if its chain
 //! leads back to an edit from before the rejection, which its device thus still took to be pending. That holds
 //! even if it is sent unchained. A copy has no chain, so on such a device the first copy of each text is guarded.
+//!
+//! A private log goes by the failures in its group's log, and keeps its own record of who knows. A text that was saved
+//! elsewhere has told its device nothing, since the failure may have let nobody in there.
 
 use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::decide::{Case, Halt, Ruling};
-use super::{Barred, Decided, Exclusion, Ledger, Memo, Signer, Terms};
+use super::{Barred, Decided, Exclusion, Ledger, Memo, Signer, Terms, private};
 use crate::{Did, Edit, EditId, OpenRun, PublicKey, Reason, Rejection};
 
 /// The first version of the rules that does this.
@@ -35,8 +38,12 @@ const NEVER_US: u64 = 1 << 62;
 #[derive(Serialize)]
 struct Failures(Did);
 
-#[derive(Serialize_tuple, Deserialize_tuple)]
-struct Failure {
+/// The same for those that only a private log's texts answer to.
+#[derive(Serialize)]
+struct Dismissals(Did);
+
+#[derive(Clone, Serialize_tuple, Deserialize_tuple)]
+pub(super) struct Failure {
     id: EditId,
     /// Its own device names it as a guard where that is due.
     key: PublicKey,
@@ -81,6 +88,30 @@ impl Behind {
 }
 
 impl Failure {
+    pub(super) fn id(&self) -> EditId {
+        self.id
+    }
+
+    /// What a private log knows of this failure of its group's, given the record that it has `kept`.
+    fn in_private_log(&self, kept: &[Self]) -> Self {
+        let kept = kept.iter().find(|it| it.id == self.id);
+        let mut own = kept.cloned().unwrap_or_else(|| Self {
+            told: Vec::new(),
+            queued: Vec::new(),
+            ..*self
+        });
+        own.known_us = own.known_us.min(self.known_us);
+        for &(key, since_us) in &self.told {
+            let queued = self.queued.iter().filter(|it| it.0 == key);
+            let has_heard = since_us == self.failed_us || queued.clone().next().is_some();
+            if has_heard && own.told.iter().all(|it| it.0 != key) {
+                own.told.push((key, since_us));
+                queued.for_each(|it| own.queue(key, it.1));
+            }
+        }
+        own
+    }
+
     fn known_us(&self, key: PublicKey) -> u64 {
         let told = self.told.iter().find(|it| it.0 == key);
         told.map_or(self.known_us, |it| it.1)
@@ -116,6 +147,32 @@ impl Memo for Failures {
     type Value = Vec<Failure>;
 }
 
+impl Memo for Dismissals {
+    const KIND: &str = "failed dismissals";
+    type Value = Vec<Failure>;
+}
+
+/// An author's failures in a `group` that bear on its private logs.
+pub(super) fn for_private_logs<L: Ledger>(
+    group: &mut L,
+    did: Did,
+) -> Result<Vec<Failure>, L::Error> {
+    let both = [Failures(did).get(group)?, Dismissals(did).get(group)?];
+    Ok(both.into_iter().flatten().flatten().collect())
+}
+
+fn remember<L: Ledger>(
+    ledger: &mut L,
+    name: impl Memo<Value = Vec<Failure>>,
+    failure: Failure,
+) -> Result<(), L::Error> {
+    let mut all = name.get(ledger)?.unwrap_or_default();
+    all.push(failure);
+    all.drain(..all.len().saturating_sub(KEPT));
+    name.put(ledger, &all);
+    Ok(())
+}
+
 /// Takes note of the rejection of the edit at `place`.
 #[expect(clippy::indexing_slicing, reason = "the place is one of the run's")]
 pub(super) fn note<L: Ledger>(
@@ -127,8 +184,11 @@ pub(super) fn note<L: Ledger>(
 ) -> Result<(), L::Error> {
     let (&(id, ref edit), did, key) = (&run.edits[place], signer.did, signer.key);
     let failed_us = terms.now_ms.saturating_mul(1000);
+    let guards_group = Exclusion::of(&edit.action).is_some();
+    let guards_private_logs = terms.rules >= private::JOINED_SINCE_RULES
+        && Exclusion::of_private_logs(&edit.action).is_some();
     let counts = terms.rules >= SINCE_RULES
-        && Exclusion::of(&edit.action).is_some()
+        && (guards_group || guards_private_logs)
         && Exclusion::fails_by(why, run.first_sending(place).is_some())
         && edit.created_us < failed_us
         && signer.known.member.is_some()
@@ -136,17 +196,18 @@ pub(super) fn note<L: Ledger>(
         && run.precedent.is_none();
     // A thief must not be able to go on having the member's posts rejected.
     if counts && !signer.is_revoked && ledger.tombstone(&did, &Barred::Key(key))?.is_none() {
-        let mut all = Failures(did).get(ledger)?.unwrap_or_default();
-        all.push(Failure {
+        let failure = Failure {
             id,
             key,
             failed_us,
             known_us: NEVER_US,
             told: Vec::new(),
             queued: Vec::new(),
-        });
-        all.drain(..all.len().saturating_sub(KEPT));
-        Failures(did).put(ledger, &all);
+        };
+        if !guards_group {
+            return remember(ledger, Dismissals(did), failure);
+        }
+        remember(ledger, Failures(did), failure)?;
         // No other author's text looks them up.
         signer.known.barred.add_all(edit.created_us, NEVER_US);
     }
@@ -218,6 +279,14 @@ fn failures_around<L: Ledger>(
     edit: &Edit,
     rules: u16,
 ) -> Result<Vec<Failure>, L::Error> {
+    if let Some(group) = &signer.around.group {
+        let kept = match group.failures.is_empty() {
+            true => Vec::new(),
+            false => Failures(signer.did).get(ledger)?.unwrap_or_default(),
+        };
+        let own = group.failures.iter().map(|it| it.in_private_log(&kept));
+        return Ok(own.collect());
+    }
     let may_bear = rules >= SINCE_RULES && signer.known.barred.covers(edit.created_us);
     match may_bear {
         true => Ok(Failures(signer.did).get(ledger)?.unwrap_or_default()),

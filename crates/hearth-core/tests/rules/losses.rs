@@ -7,7 +7,8 @@ use hearth_core::format::trust::{Spared, SparedKey, Trust};
 use hearth_core::page::{Member, SealStep, Waiver};
 use hearth_core::rules::seal::{self, LineageOf};
 use hearth_core::rules::{
-    Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, admit_from, reset, sequel,
+    Around, Ledger, Memo, MemoryLedger, PastOf, RULES_VERSION, Terms, admit, admit_from, reset,
+    sequel,
 };
 use hearth_core::*;
 
@@ -263,10 +264,10 @@ impl Host {
             self.take_step(Some(SealStep::Ended { waive }));
         }
         let (head, now_ms) = (self.head(), self.now_ms);
-        let (ledger, signer) = (&mut self.stage.ledger, (run.run.author, run.run.key));
-        let is_unvouched = self.holds_unvouched
-            && seal::vouching::is_unvouched(ledger, signer, self.epoch) == Ok(true);
-        let Ok(answers) = admit_from(ledger, &run, Terms { rules, now_ms }, is_unvouched);
+        let ledger = &mut self.stage.ledger;
+        let whole_since = if self.holds_unvouched { self.epoch } else { 1 };
+        let Ok(around) = Around::of(ledger, (&run, None), whole_since, rules);
+        let Ok(answers) = admit_from(ledger, &run, Terms { rules, now_ms }, around);
         let is_new = self.head() > head;
         self.evidence
             .extend(is_new.then(|| (written.run.clone(), rules)));

@@ -1,6 +1,6 @@
 //! What a stolen device can do while its revocation is lost and away.
 //!
-//! The tests that should panic are open bugs in `known-issues/README.md`. Each follows a control with the same set-up.
+//! The test that should panic is an open bug in `known-issues/README.md`. It follows a control with the same set-up.
 
 use hearth_core::rules::seal::{self, vouching};
 use hearth_core::rules::{MemoryLedger, RULES_VERSION};
@@ -44,10 +44,9 @@ fn a_root_key_lifts_a_ban_with_a_replaced_keys_proof() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_unvouched_device_lifts_no_ban_with_a_replaced_keys_proof() {
     let standing = after_a_forged_unban(STOLEN);
-    assert_eq!(standing, Some(Standing::Banned), "known issue");
+    assert_eq!(standing, Some(Standing::Banned));
 }
 
 /// Has the stolen device change the profile.
@@ -75,12 +74,11 @@ fn an_unvouched_device_can_close_a_group_and_waits_to_rename_it() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_unvouched_device_rewrites_no_name_or_about_as_it_closes_a_group() {
     let mut host = after_a_loss();
     set_profile(&mut host, true, true);
     let Profile { name, about, .. } = &host.core().profile;
-    assert_eq!((&**name, &**about), ("Makers", ""), "known issue");
+    assert_eq!((&**name, &**about), ("Makers", ""));
 }
 
 /// Whether the stolen device needs vouching, after a loss that began epoch 2, in a private group that another

@@ -50,12 +50,7 @@ impl Link {
     ) -> Option<()> {
         self.witness(group, entries.unwrap_or_default());
         let last = match entries {
-            Some(all) => Some(
-                all.iter()
-                    .rfind(|it| it.entry.closes().is_some())?
-                    .entry
-                    .seq,
-            ),
+            Some(all) => Some(all.iter().rfind(|it| it.entry.may_close())?.entry.seq),
             None => None,
         };
         self.note_closing(group, last)

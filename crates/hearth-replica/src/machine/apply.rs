@@ -88,7 +88,7 @@ pub(super) fn apply(
             }));
             for (log, more) in entries.take_beside() {
                 let place = place_of(log, &mut places, &mut applied);
-                applied.groups[place].1.extend(more.iter());
+                applied.groups[place].1.append(more);
             }
             applied.answers.push(answers);
         }

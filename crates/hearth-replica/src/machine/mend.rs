@@ -84,6 +84,16 @@ impl Machine {
         !self.shard(id).mended_groups().is_empty()
     }
 
+    /// Whether a shard may have [such groups](Self::groups_in_arrears). It never waits for the disk.
+    pub fn may_have_arrears(&self, id: ShardId) -> bool {
+        self.shard(id).may_have_arrears()
+    }
+
+    /// The groups of a shard whose private logs wait for a command with their nudge. It may wait for the disk.
+    pub fn groups_in_arrears(&self, id: ShardId) -> Result<Vec<hearth_core::GroupId>, Error> {
+        self.shard(id).groups_in_arrears()
+    }
+
     /// Names the bad blocks of a shard that the last pass could not mend.
     pub fn unreadable(&self, id: ShardId) -> Vec<String> {
         self.shard(id).unreadable()

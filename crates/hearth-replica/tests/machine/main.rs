@@ -7,6 +7,7 @@ mod mirrors;
 mod model;
 mod node;
 mod private;
+mod private_logs;
 mod recovery;
 mod rounds;
 mod serving;

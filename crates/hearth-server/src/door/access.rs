@@ -102,6 +102,8 @@ fn judge(
             .map_err(unreadable)?
         {
             (_, true) => check_device(&loss, pass.author, pass.key),
+            _ if awaits_row(group, &loss, pass)? => Err(ProblemCode::Unavailable
+                .because("the host is still letting this channel's readers in; try again soon")),
             _ => Err(Problem {
                 asker: outsider(group, pass)?.map(Box::new),
                 ..ProblemCode::Forbidden.because(
@@ -113,12 +115,38 @@ fn judge(
     }
 }
 
+/// Whether a private log's group lets a device read it. The log's own row may be in arrears.
+fn is_let_in(loss: &Loss, group: &GroupReader, did: &Did, key: PublicKey) -> Result<bool, Problem> {
+    let within = loss.core().and_then(|it| it.within);
+    let number = group.member(did).map_err(unreadable)?;
+    let Some((within, number)) = within.zip(number) else {
+        return Ok(false);
+    };
+    let keys = [PageKey::Core, PageKey::member(number)];
+    let (_, pages) = group.pages(&keys).map_err(unreadable)?;
+    let core = pages.first().and_then(|it| it.core());
+    let both = core.zip(pages.last().and_then(|it| it.member(number)));
+    Ok(
+        both.is_some_and(|(core, row)| core.lets_read(within, number, row))
+            && !group.is_revoked(did, key).map_err(unreadable)?,
+    )
+}
+
+/// Whether only its arrears keep the holder of `pass` out of a private `log`.
+fn awaits_row(log: &GroupReader, loss: &Loss, pass: &Pass) -> Result<bool, Problem> {
+    let Some((group, _)) = loss.enclosing()? else {
+        return Ok(false);
+    };
+    Ok(is_let_in(loss, &group, &pass.author, pass.key)?
+        && !log.is_revoked(&pass.author, pass.key).map_err(unreadable)?)
+}
+
 /// Judges a current member's device at a node. A relay judges nobody while a seal has doubts.
 fn check_device(loss: &Loss, did: Did, key: PublicKey) -> Result<(), Problem> {
     if let Some((group, whole_since)) = loss.enclosing()? {
-        if !group.is_member(&did, key).map_err(unreadable)?.1 {
+        if !is_let_in(loss, &group, &did, key)? {
             return Err(ProblemCode::Forbidden.because(
-                "this channel is private, and the pass is not a current member's of its group",
+                "this channel is private, and its group no longer lets this pass read it",
             ));
         }
         check_device(&Loss::of(&group, whole_since)?, did, key)?;
@@ -176,7 +204,7 @@ pub(super) fn qualify_members(
     asker: &Asker,
 ) -> Result<(), Problem> {
     let is_for_relay = matches!(asker, Asker::Operator);
-    if whole_since <= 1 && !is_for_relay {
+    if whole_since <= 1 && !is_for_relay && get.key.is_none() {
         return Ok(());
     }
     let loss = Loss::of(group, whole_since)?;
@@ -187,7 +215,7 @@ pub(super) fn qualify_members(
             (row.vouched, row.unbarred) = (loss.vouched(row.did)?, unbarred);
         }
     }
-    if whole_since <= 1 {
+    if whole_since <= 1 && !loss.is_of_reports() {
         return Ok(());
     }
     // A personal server asks so before it gives a peer anything. To give no row would say that the key is revoked.
@@ -204,11 +232,14 @@ pub(super) fn qualify_members(
 ///
 /// A rejected revocation bars its key, and makes no entry. Only someone who is not a member can have one rejected.
 /// And the relay of a private channel's log does not follow its group, whose seal and vouches count after a loss.
+/// A log of reports may still have rows for moderators whose role has lost its power.
 fn unbarred(group: &GroupReader, loss: &Loss, dids: &[Did]) -> Result<Vec<bool>, Problem> {
     let own = group.have_revoked(dids).map_err(unreadable)?;
     let enclosing = match loss.enclosing()? {
         None => vec![false; dids.len()],
-        Some((group, ..=1)) => group.have_revoked(dids).map_err(unreadable)?,
+        Some((group, ..=1)) if !loss.is_of_reports() => {
+            group.have_revoked(dids).map_err(unreadable)?
+        }
         Some(_) => vec![true; dids.len()],
     };
     let both = own.into_iter().zip(enclosing);

@@ -57,6 +57,11 @@ impl<'a> Loss<'a> {
         Ok(group.map_err(unreadable)?.map(|it| (it, self.epoch)))
     }
 
+    /// Whether this is a group's log of reports.
+    pub(super) fn is_of_reports(&self) -> bool {
+        (self.core().and_then(|it| it.within)).is_some_and(|it| it.is_reports())
+    }
+
     pub(super) fn core(&self) -> Option<&Core> {
         self.core.core()
     }

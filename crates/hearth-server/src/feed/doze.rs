@@ -40,7 +40,7 @@ impl Feed {
     /// Whether the pump need not be woken for `new` entries, which make so many that are `waiting`.
     pub(super) fn may_put_off(&self, new: &[Entry], waiting: Seq) -> bool {
         let is_urgent = |it: &Entry| {
-            it.closes().is_some()
+            it.may_close()
                 || !matches!(it.effect, Effect::Revise(_)) && Withdrawal::by(it).is_some()
         };
         self.awake() == 0 && waiting < WAITING_ENTRIES && !new.iter().any(is_urgent)

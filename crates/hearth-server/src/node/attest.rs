@@ -1,11 +1,13 @@
 //! What the host says about a verdict: where the edit stands, and who can read it.
 
+use hearth_core::page::Readership;
+use hearth_core::rules::private::dismissals::{DismissalAt, LastDismissal};
 use hearth_core::rules::seal::LineageOf;
 use hearth_core::rules::{Closing, ClosingAt, LastClosing, PastOf, ShutAt};
 use hearth_core::wire::call::Readers;
 use hearth_core::{
-    Attestation, Attested, Closings, Effect, Entry, FORMAT_VERSION, GroupId, NamedClosing, Origin,
-    Place, Seq, Signed, SigningKey,
+    Attestation, Attested, Closings, EditId, Effect, Entry, FORMAT_VERSION, GroupId, NamedClosing,
+    Origin, PageKey, Place, Seq, Signed, SigningKey,
 };
 use hearth_replica::machine::GroupReader;
 use hearth_store::Error;
@@ -46,17 +48,69 @@ pub(crate) fn base(group: &GroupReader, epoch: u32) -> Result<Option<Place>, Err
     Ok(group.memo(&LineageOf)?.and_then(|it| it.base(epoch, head)))
 }
 
-/// What each of the closings that `readers` lists shuts, where the rules noted that.
-pub(crate) fn named(group: &GroupReader, readers: &Readers) -> Result<Vec<NamedClosing>, Error> {
-    let mut named = Vec::new();
-    for &Closing { id, seq } in &readers.closings {
-        named.extend(
-            group
-                .memo(&ShutAt(seq))?
-                .map(|closes| NamedClosing { id, closes }),
-        );
+/// Where the closings of a log are chained.
+pub(crate) enum Chain<'a> {
+    Own(&'a GroupReader),
+    /// A private log's are those of its readership in its group. They are numbered on from the last in its own chain,
+    /// which earlier releases listed, since a client asks only for those after the last that it has.
+    Dismissals(GroupReader, Readership, Seq),
+}
+
+impl<'a> Chain<'a> {
+    fn of(log: &'a GroupReader) -> Result<Self, Error> {
+        if let Some((within, group)) = log.enclosing()?
+            && let (_, pages) = group.pages(&[PageKey::Core])?
+            && let Some(readers) = pages.first().and_then(|it| it.core()?.readership(within))
+        {
+            let base = log.memo(&LastClosing)?.unwrap_or(0);
+            return Ok(Self::Dismissals(group, readers, base));
+        }
+        Ok(Self::Own(log))
     }
-    Ok(named)
+
+    fn last(&self) -> Result<Option<Seq>, Error> {
+        match *self {
+            Self::Own(log) => log.memo(&LastClosing),
+            Self::Dismissals(ref group, readers, base) => {
+                Ok(group.memo(&LastDismissal(readers))?.map(|it| base + it))
+            }
+        }
+    }
+
+    /// The edit of the closing with this number, and the number of the one before it.
+    fn link(&self, seq: Seq) -> Result<Option<(EditId, Option<Seq>)>, Error> {
+        match *self {
+            Self::Own(log) => log.memo(&ClosingAt(seq)),
+            Self::Dismissals(ref group, readers, base) => {
+                let link = group.memo(&DismissalAt(readers, seq.saturating_sub(base)))?;
+                Ok(link.map(|(it, before)| (it.id, before.map(|it| base + it))))
+            }
+        }
+    }
+
+    /// What each of the closings that `readers` lists shuts, where the rules noted that.
+    fn named(&self, readers: &Readers) -> Result<Vec<NamedClosing>, Error> {
+        let mut named = Vec::new();
+        for &Closing { id, seq } in &readers.closings {
+            let closes = match *self {
+                Self::Own(log) => log.memo(&ShutAt(seq))?,
+                Self::Dismissals(ref group, readers, base) => {
+                    let link = group.memo(&DismissalAt(readers, seq.saturating_sub(base)))?;
+                    link.filter(|it| it.0.id == id).map(|it| it.0.closes)
+                }
+            };
+            named.extend(closes.map(|closes| NamedClosing { id, closes }));
+        }
+        Ok(named)
+    }
+}
+
+/// What each of the closings that `readers` lists of a log shuts.
+pub(crate) fn named(log: &GroupReader, readers: &Readers) -> Result<Vec<NamedClosing>, Error> {
+    match readers.closings.is_empty() {
+        true => Ok(Vec::new()),
+        false => Chain::of(log)?.named(readers),
+    }
 }
 
 /// Adds the host's word on the closings that are `named`.
@@ -80,11 +134,12 @@ pub(crate) fn vouch(
 /// Who can read a group now, with up to `limit` of its closings after the entry `after`.
 pub(crate) fn readers(group: &GroupReader, after: Seq, limit: usize) -> Result<Readers, Error> {
     let (seq, public) = group.is_public()?;
+    let chain = Chain::of(group)?;
     let last = match public {
         true => None,
-        false => group.memo(&LastClosing)?,
+        false => chain.last()?,
     };
-    let (closings, before) = closings(group, last, after, limit)?;
+    let (closings, before) = closings(&chain, last, after, limit)?;
     Ok(Readers {
         seq,
         public,
@@ -96,14 +151,14 @@ pub(crate) fn readers(group: &GroupReader, after: Seq, limit: usize) -> Result<R
 
 /// Up to `limit` closings after `after`, back from the one at `next`, and the one before those.
 pub(crate) fn closings(
-    group: &GroupReader,
+    chain: &Chain,
     mut next: Option<Seq>,
     after: Seq,
     limit: usize,
 ) -> Result<(Vec<Closing>, Seq), Error> {
     let mut closings = Vec::new();
     while let Some(seq) = next.take_if(|seq| *seq > after && closings.len() < limit)
-        && let Some((id, before)) = group.memo(&ClosingAt(seq))?
+        && let Some((id, before)) = chain.link(seq)?
     {
         closings.push(Closing { id, seq });
         next = before;

@@ -17,6 +17,7 @@
 mod agenda;
 mod alarm;
 mod apply;
+mod arrears;
 pub(crate) mod attest;
 mod audit;
 mod beat;

@@ -117,6 +117,7 @@ impl Opened {
         });
         driver::listen(&node);
         audit::start(&node);
+        super::arrears::start(&node);
         directory::start(&node, config);
         super::unlisted::start(&node);
         Ok(Self {

@@ -18,7 +18,7 @@ use hearth_store::Error;
 use super::access;
 use super::access::unreadable;
 use super::answer::Answerer;
-use crate::node::attest::{base, closings, named, origin, readers, sign, vouch};
+use crate::node::attest::{Chain, base, closings, named, origin, readers, sign, vouch};
 use crate::pass::Asker;
 
 /// The most closings in one reply.
@@ -215,7 +215,7 @@ impl Answerer<'_> {
             return Ok(None);
         }
         let (closings, before) =
-            closings(self.group, Some(end), after, CLOSINGS).map_err(unreadable)?;
+            closings(&Chain::Own(self.group), Some(end), after, CLOSINGS).map_err(unreadable)?;
         Ok(Some(Readers {
             seq: end,
             public: false,

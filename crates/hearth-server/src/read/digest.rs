@@ -169,7 +169,7 @@ impl Digest {
             Effect::Channel { .. } | Effect::CloseChannel { .. } => Some(Item::Channels),
             _ => entry.moves_seal().then_some(Item::Reshaping),
         };
-        let closing = entry.closes().map(|_| Item::Closing);
+        let closing = entry.may_close().then_some(Item::Closing);
         for item in closing.into_iter().chain(item) {
             let number = self.forgotten + self.items.len();
             match item.member() {

@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 
 use hearth_core::page::Waiver;
 use hearth_core::wire::call::{
-    BodyRef, FindPosts, GetBodies, GetGroup, GetLog, GetMembers, GetSummary, GetWitnessed,
+    BodyRef, FindPosts, GetAttestations, GetBodies, GetGroup, GetLog, GetMembers, GetSummary,
+    GetWitnessed,
 };
 use hearth_core::wire::{Awaits, Outcome, ProblemCode};
 use hearth_core::{
-    Action, Answer, Cid, EditId, PostUri, Reason, RoleSpec, Seq, Verdict, Wait, Within,
+    Action, Answer, Cid, EditId, Permission, PostUri, Reason, RoleSpec, Seq, Verdict, Wait, Within,
 };
 use hearth_server::relay::Relay;
 
@@ -308,4 +309,79 @@ async fn after_a_loss_it_is_sealed_for_as_long_as_its_group() {
     it.writer.save(&[run]).await;
     let core = it.writer.call(get, Some(&holder)).await.unwrap().core;
     assert_eq!(core.seal, None);
+}
+
+#[tokio::test]
+async fn its_readers_are_given_the_hosts_word_on_each_loss_of_its_role_and_on_no_other_closing() {
+    let mut it = Scene::start().await;
+    let [stays, dismissed, banned] = [it.holder().await, it.holder().await, it.holder().await];
+    let ban = |of: &Member| Action::Ban {
+        member: of.device.author,
+        on: true,
+    };
+    let (outsider, mut ids) = (it.writer.join(it.group).await, Vec::new());
+    for action in [it.assign(&dismissed, false), ban(&banned), ban(&outsider)] {
+        ids.push(it.writer.act(&it.owner, it.group, action).await.0);
+    }
+    let get = GetAttestations {
+        group: it.channel.id,
+        ids: Vec::new(),
+        closings_after: 0,
+    };
+    let found = it.writer.call(get, Some(&stays)).await.unwrap();
+    let word = found.readers.unwrap().words[0].unverified().unwrap();
+    assert_eq!(word.group, it.channel.id);
+    assert_eq!(
+        Vec::from_iter(word.closings.iter().map(|it| it.id)),
+        ids[..2]
+    );
+}
+
+#[tokio::test]
+async fn a_large_role_is_let_in_unasked_and_is_out_of_the_reports_as_soon_as_it_may_not_hide() {
+    let mut it = Scene::start().await;
+    let relay = it.cluster.relay(&[it.cluster.address(1)]);
+    let people = Vec::from_iter((0..600).map(|_| Member::new()));
+    for some in people.chunks(100) {
+        let join = |by: &Member| by.edit(it.group.id, Action::Join { invitation: None }).1;
+        it.writer.save(&Vec::from_iter(some.iter().map(join))).await;
+        let give = |to| it.owner.edit(it.group.id, it.assign(to, true)).1;
+        let givings = Vec::from_iter(some.iter().map(give));
+        it.writer.save(&givings).await;
+    }
+    let (last, within) = (it.holder().await, Within::reports(it.group.id));
+    let reports = Group {
+        id: within.log(),
+        channel: within.channel,
+    };
+    let (post, _) = it.writer.post(&it.owner, reports, b"secret").await;
+    let role = it.role;
+    let change = |replaces, permissions| Action::ChangeRole {
+        role,
+        replaces,
+        spec: RoleSpec {
+            name: "staff".into(),
+            rank: 1,
+            permissions,
+        },
+    };
+    let promotion = change(role, vec![Permission::Hide]);
+    let (version, _) = it.writer.act(&it.owner, it.group, promotion).await;
+    it.channel = reports;
+    let seq = eventually("the last holder is let in", async || {
+        let get = GetGroup { group: reports.id };
+        let found = it.writer.call(get, Some(&last)).await;
+        (found.inspect_err(|it| assert_eq!(it.error, ProblemCode::Unavailable))).ok()
+    });
+    let (seq, mut readers) = (seq.await.seq, Vec::new());
+    for address in it.addresses(&relay) {
+        readers.push(it.reader(address, &last, seq).await);
+    }
+
+    let demotion = change(version, Vec::new());
+    it.writer.act(&it.owner, it.group, demotion).await;
+    for (mut reader, address) in readers.into_iter().zip(it.addresses(&relay)) {
+        it.assert_outside(address, Some(&last), post).await;
+        assert_eq!(reader.end().await.error, ProblemCode::Forbidden);
+    }
 }

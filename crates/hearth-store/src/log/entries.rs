@@ -39,6 +39,14 @@ impl Entries {
         &self.bytes[start..]
     }
 
+    /// Adds the entries that follow. If there were none before, they are not copied.
+    pub fn append(&mut self, more: Self) {
+        match self.is_empty() {
+            true => (self.entries, self.bytes, self.ends) = (more.entries, more.bytes, more.ends),
+            false => self.extend(more.iter()),
+        }
+    }
+
     /// Makes room for about `count` more.
     pub(crate) fn reserve(&mut self, count: usize) {
         self.entries.reserve(count);

@@ -23,7 +23,8 @@ use std::sync::Arc;
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, Memo};
 use hearth_core::{
-    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PublicKey, Seq, Standing,
+    Blob, ChannelNo, Did, EditId, Entry, GroupId, MemberNo, Page, PageKey, PublicKey, Seq,
+    Standing, Within,
 };
 
 use super::proven::asked_for;
@@ -90,6 +91,16 @@ impl GroupReader {
     }
 
     /// Fails unless all that is stored is agreed. Call it after taking the rows that will be read.
+    /// Which private log this is, and a reader of its group, if it is one.
+    pub fn enclosing(&self) -> Result<Option<(Within, Self)>, Error> {
+        if !self.id.is_channel() {
+            return Ok(None);
+        }
+        let (_, pages) = self.pages(&[PageKey::Core])?;
+        let within = pages.first().and_then(|it| it.core()?.within);
+        (within.map(|it| Ok((it, self.sibling(it.group)?)))).transpose()
+    }
+
     pub(super) fn check_agreed(&self) -> Result<(), Error> {
         match self.sees_hidden || self.shard.is_readable() {
             true => Ok(()),

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::HashMap;
-use hearth_core::rules::private::Survey;
-use hearth_core::rules::{self, Ledger, MemoKey, Terms, seal};
+use hearth_core::rules::private::{Survey, arrears};
+use hearth_core::rules::{self, Around, Ledger, MemoKey, Terms, seal};
 use hearth_core::{Answer, GroupId, OpenRun};
 use parking_lot::Mutex;
 
+use super::arrears::InArrears;
 use super::desk::{self, Desk};
 use super::digest;
 use super::flush::Flush;
@@ -39,6 +40,7 @@ pub(super) struct Live {
     changed_bytes: usize,
     pub(super) progress: Progress,
     pub(super) veil: Veil,
+    pub(super) in_arrears: InArrears,
     /// How many flushes have been frozen since the shard was opened.
     freezes: u64,
     /// How many of those are stored.
@@ -70,6 +72,7 @@ impl Shard {
             changed_bytes: 0,
             progress: head.progress,
             veil: Veil::default(),
+            in_arrears: InArrears::default(),
             freezes: 0,
             flushes: 0,
             head,
@@ -222,11 +225,17 @@ impl Live {
             terms,
             admission,
         };
-        let is_private_log = run.group.is_channel();
-        if is_private_log {
-            self.ready_for(sitting, run, entries)?;
+        if arrears::is_nudge(run) {
+            self.make_up_arrears(sitting, run.group, entries)?;
+            return Ok(Vec::new());
         }
-        let is_unvouched_in_group = is_private_log && self.is_unvouched_around(sitting, run)?;
+        let (is_private_log, mut around) = (run.group.is_channel(), None);
+        if is_private_log {
+            match self.ready_for(sitting, run, entries)? {
+                Ok(it) => around = Some(it),
+                Err(retry) => return Ok(vec![Answer::Retry(retry); run.edits.len()]),
+            }
+        }
         let (before, Terms { rules, now_ms }) = (entries.entries().len(), terms);
         entries.reserve(run.edits.len());
         let (answers, is_founded) = self.at_desk(sitting, run.group, entries, |desk| {
@@ -236,12 +245,12 @@ impl Live {
             desk.take_step(step, now_ms)?;
             desk.take_sequels(rules, now_ms)?;
             let first = desk.entries.entries().len();
-            let (signer, whole_since) = ((run.run.author, run.run.key), desk.admission.whole_since);
-            let is_unvouched = match is_private_log {
-                true => is_unvouched_in_group,
-                false => seal::vouching::is_unvouched(desk, signer, whole_since)?,
+            let whole_since = desk.admission.whole_since;
+            let around = match around {
+                Some(around) => around,
+                None => Around::of(desk, (run, None), whole_since, rules)?,
             };
-            let answers = rules::admit_from(desk, run, terms, is_unvouched)?;
+            let answers = rules::admit_from(desk, run, terms, around)?;
             if desk.entries.entries().len() > first {
                 desk.keep_evidence(run, first, rules)?;
             }

@@ -339,7 +339,7 @@ impl Shard {
                 )
             })?;
             for (log, more) in entries.take_beside() {
-                logs.beside(log).extend(more.iter());
+                logs.beside(log).append(more);
             }
             left = admission.strangers;
             if !is_own {

@@ -39,7 +39,11 @@ impl Closing {
     fn of(whom: Exclusion) -> Self {
         match whom {
             Exclusion::Strangers | Exclusion::Uninvited => Self::Private,
-            Exclusion::Banned(_) | Exclusion::Removed(_) | Exclusion::Unapproved => Self::Member,
+            Exclusion::Banned(_)
+            | Exclusion::Removed(_)
+            | Exclusion::Dismissed(..)
+            | Exclusion::Demoted(_)
+            | Exclusion::Unapproved => Self::Member,
         }
     }
 }

@@ -1,10 +1,13 @@
 //! The entries that bring a private channel's log level with its group.
 
+use std::ops::Range;
+
+use super::arrears::Arrears;
 use super::group_seal;
 use super::survey::{Person, Room, Survey, core, hiding, name, row};
 use crate::page::SealStep;
 use crate::rules::{Ledger, reset, seal};
-use crate::{Did, Effect, Entry, MemberNo, Profile, RoleNo, Standing, Within};
+use crate::{Did, Effect, Entry, MemberNo, Permission, Profile, RoleNo, Standing, Within};
 
 /// A channel's log, while the host writes to it.
 struct Log<'a, L: Ledger> {
@@ -13,20 +16,25 @@ struct Log<'a, L: Ledger> {
     room: &'a Room,
     now_ms: u64,
     enter: fn(&mut L, Entry) -> Result<(), L::Error>,
+    /// How many more roles may be given now.
+    givings: &'a mut usize,
+    arrears: Option<Arrears>,
 }
 
 impl Survey {
     /// Has `enter` [add](reset::enter) what the log of one of its [channels](Self::channels) lacks, from its
     /// founding on. A log that is another's, since their ids collide, gets nothing.
+    ///
+    /// It gives no more roles than there are `givings` left, and returns what the log is still owed.
     pub fn bring_level<L: Ledger>(
         &self,
         ledger: &mut L,
         within: Within,
-        now_ms: u64,
+        (now_ms, givings): (u64, &mut usize),
         enter: fn(&mut L, Entry) -> Result<(), L::Error>,
-    ) -> Result<(), L::Error> {
+    ) -> Result<Option<Arrears>, L::Error> {
         let Some(room) = self.rooms.iter().find(|it| it.within == within) else {
-            return Ok(());
+            return Ok(None);
         };
         let mut log = Log {
             ledger,
@@ -34,6 +42,8 @@ impl Survey {
             room,
             now_ms,
             enter,
+            givings,
+            arrears: None,
         };
         if log.ledger.head() == 0 {
             let name = room.name.clone();
@@ -46,8 +56,9 @@ impl Survey {
                 within: Some(within),
             };
             log.write_as(self.owner, found)?;
+            log.owe(0..self.known, None);
         } else if core(log.ledger)?.within != Some(within) {
-            return Ok(());
+            return Ok(None);
         }
         log.follow_seal()?;
         log.follow_settings()?;
@@ -55,11 +66,22 @@ impl Survey {
         let mut people = self.people.iter();
         (people.next().into_iter()).try_for_each(|it| log.follow_person(it))?;
         log.follow_owner()?;
-        people.try_for_each(|it| log.follow_person(it))
+        people.try_for_each(|it| log.follow_person(it))?;
+        Ok(log.arrears.filter(|_| self.is_joined))
     }
 }
 
 impl<L: Ledger> Log<'_, L> {
+    /// Leaves some `members` of the group for later. Those who hold the `former` role may have lost their access.
+    fn owe(&mut self, members: Range<MemberNo>, former: Option<RoleNo>) {
+        let more = Arrears {
+            channel: self.room.within.channel,
+            members,
+            former: Vec::from_iter(former),
+        };
+        self.arrears.get_or_insert_with(|| more.clone()).add(&more);
+    }
+
     fn write_as(&mut self, author: Did, effect: Effect) -> Result<(), L::Error> {
         let (seq, time_ms) = (self.ledger.head() + 1, self.now_ms);
         let id = reset::id_of(seq, time_ms);
@@ -126,12 +148,13 @@ impl<L: Ledger> Log<'_, L> {
     fn follow_settings(&mut self) -> Result<(), L::Error> {
         let wanted = self.room;
         let (core, channel, mut effects) = (core(self.ledger)?, 0, Vec::new());
+        let mut turned = Vec::new();
         for (role, spec) in (0..).zip(&self.survey.roles) {
-            if core
-                .roles
-                .get(usize::from(role))
-                .is_none_or(|it| it.spec != *spec)
-            {
+            let held = core.roles.get(usize::from(role));
+            if held.is_none_or(|it| it.spec != *spec) {
+                let hid = core.grants(&[role], Permission::Hide);
+                let turns = held.is_some() && hid != spec.permissions.contains(&Permission::Hide);
+                turned.extend((turns && wanted.within.is_reports()).then_some((role, hid)));
                 let (spec, ends) = (spec.clone(), Vec::new());
                 effects.push(Effect::Role { role, spec, ends });
             }
@@ -156,6 +179,9 @@ impl<L: Ledger> Log<'_, L> {
             if held.closed.is_none() && wanted.is_closed {
                 effects.push(Effect::CloseChannel { channel });
             }
+        }
+        for (role, hid) in turned {
+            self.owe(0..self.survey.known, hid.then_some(role));
         }
         effects.into_iter().try_for_each(|it| self.write(it))
     }
@@ -198,13 +224,21 @@ impl<L: Ledger> Log<'_, L> {
             let name = person.name.clone();
             self.write_as(did, Effect::Name { name })?;
         }
-        let Some(held) = row(self.ledger, member)?.filter(|_| has_access) else {
+        let may_report = self.survey.is_joined && self.room.within.is_reports();
+        let Some(held) = row(self.ledger, member)?.filter(|_| has_access || may_report) else {
             return Ok(());
         };
         let taken = held.roles.iter().filter(|it| !person.roles.contains(it));
         let given = person.roles.iter().filter(|it| !held.roles.contains(it));
-        for &role in taken.chain(given) {
+        for &role in taken.chain(given).filter(|_| has_access) {
             let (on, also, ends) = (person.roles.contains(&role), Vec::new(), Vec::new());
+            if on && self.survey.is_joined {
+                let Some(left) = self.givings.checked_sub(1) else {
+                    self.owe(person.number..person.number + 1, None);
+                    break;
+                };
+                *self.givings = left;
+            }
             self.write(Effect::AssignRole {
                 member,
                 role,

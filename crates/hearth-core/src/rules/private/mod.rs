@@ -9,19 +9,42 @@
 //! therefore out of the channel's log before any later post is in it, and every check of access to a private group
 //! holds for the channel as it stands. The channel's entries are worked out by comparing, so it does not matter
 //! whether an edit, a returning edit or a sequel made the change.
+//!
+//! What an edit does to all the holders of a role would have no bound, so that is left as [`arrears`].
 
+pub mod arrears;
+pub mod dismissals;
 mod following;
 pub mod reports;
 mod survey;
 
-pub use self::survey::Survey;
+pub(super) use self::survey::core;
+pub use self::survey::{Subject, Survey};
 use super::Ledger;
-use super::decide::{Case, Ruling, ensure};
-use crate::page::Awaited;
-use crate::{Action, Did, Effect, Entry, PageKey, PublicKey, Reason, limits};
+use super::decide::{Case, Halt, Ruling, ensure};
+use crate::page::{Awaited, Member};
+use crate::{Action, Did, Effect, Entry, PageKey, PublicKey, Reason, Wait, Within, limits};
 
 /// The first version of the rules that has private channels.
 pub const SINCE_RULES: u16 = 7;
+/// The first in which their logs go by their group's guards, closings and timeouts, and may be in arrears.
+pub const JOINED_SINCE_RULES: u16 = 8;
+
+/// How long a text is told to stay away while its log owes removals.
+const DELAY_MS: u64 = 200;
+
+/// Someone's row in a `group`, if they read the private log `within` it.
+pub(super) fn reader<L: Ledger>(
+    group: &mut L,
+    within: Within,
+    did: &Did,
+) -> Result<Option<Member>, L::Error> {
+    let Some(number) = group.author(did)?.member else {
+        return Ok(None);
+    };
+    let (row, core) = (survey::row(group, number)?, core(group)?);
+    Ok(row.filter(|it| core.lets_read(within, number, it)))
+}
 
 /// What a channel's seal waits for: the host's word that its group's seal has gone.
 pub(super) fn group_seal(host: PublicKey) -> Awaited {
@@ -123,8 +146,13 @@ impl Action {
 }
 
 impl<L: Ledger> Case<'_, L> {
-    /// Rejects what only a group takes, in a private channel's log. No proof gets it past this.
+    /// Rejects what only a group takes, in a private channel's log, and holds back a text that a former reader could be
+    /// given. No proof gets it past this.
     pub(super) fn check_place(&mut self, action: &Action) -> Ruling<(), L> {
+        let group = self.signer.around.group.as_ref();
+        if group.is_some_and(|it| it.owes_removals) && action.content().is_some() {
+            return Err(Halt::Early(Wait::Busy, DELAY_MS));
+        }
         if action.fits_a_channel() || self.core()?.within.is_none() {
             return Ok(());
         }

@@ -1,16 +1,33 @@
 //! What a group's private channels must agree with.
 
+use super::JOINED_SINCE_RULES;
+use super::arrears::AllArrears;
 use crate::page::{Core, Member, PAGE_ROWS, Readership};
-use crate::rules::{Ledger, seal};
+use crate::rules::{Ledger, Memo, seal};
 use crate::{
     Did, Effect, Entry, GroupId, MemberNo, Note, OpenRun, Page, PageKey, PublicKey, RoleNo,
     RoleSpec, Standing, Within, limits,
 };
 
+/// The group that is surveyed, and on what terms.
+#[derive(Clone, Copy)]
+pub struct Subject {
+    /// The group.
+    pub group: GroupId,
+    /// The host's epoch.
+    pub epoch: u32,
+    /// The version of the rules.
+    pub rules: u16,
+}
+
 /// A group's settings and some of its members, as they are now.
 pub struct Survey {
     pub(super) host: PublicKey,
     pub(super) epoch: u32,
+    /// Whether the rules are those from [`JOINED_SINCE_RULES`] on.
+    pub(super) is_joined: bool,
+    /// How many numbers the group has given.
+    pub(super) known: MemberNo,
     pub(super) owner: Did,
     pub(super) roles: Vec<RoleSpec>,
     /// Whether the group has a seal or is due one, even if the operator has ended that.
@@ -34,6 +51,7 @@ pub(super) struct Room {
 /// One person, as their group has them.
 pub(super) struct Person {
     pub(super) did: Did,
+    pub(super) number: MemberNo,
     pub(super) standing: Standing,
     /// Whether a ban hides their posts, and their reactions.
     pub(super) hidden: (bool, bool),
@@ -54,10 +72,10 @@ impl Survey {
     /// What follows from the newest `entries` of `group`, unless it has no private channel.
     pub fn after<L: Ledger>(
         ledger: &mut L,
-        (group, epoch): (GroupId, u32),
+        subject: Subject,
         entries: &[Entry],
     ) -> Result<Option<Self>, L::Error> {
-        let Some(mut survey) = Self::of(ledger, group, epoch)? else {
+        let Some(mut survey) = Self::of(ledger, subject)? else {
             return Ok(None);
         };
         let mut numbers = Vec::new();
@@ -67,6 +85,8 @@ impl Survey {
                 | Effect::AssignRole { member, .. }
                 | Effect::Timeout { member, .. } => numbers.push(member),
                 Effect::Name { .. } => numbers.extend(ledger.author(&entry.author)?.member),
+                // The rest can concern any number of members, and is left as arrears.
+                _ if survey.is_joined => {}
                 Effect::Channel {
                     role: Some(role), ..
                 } => numbers.extend(holders(ledger, &[role])?),
@@ -89,24 +109,62 @@ impl Survey {
         Ok(Some(survey))
     }
 
-    /// What must precede a `run` whose author needs a number in a private log of `group`, though they may not read it:
-    /// a report, or one that returns after a loss. The role that once gave them a number may never come back.
+    /// What must precede a `run` whose author's row in a private log may be missing or behind. They `need_a_number`,
+    /// though they may not read it, for a report or for one that returns after a loss. The role that once gave them a
+    /// number may never come back.
     pub fn before_run<L: Ledger>(
         ledger: &mut L,
-        (group, epoch): (GroupId, u32),
+        subject: Subject,
         run: &OpenRun,
+        need_a_number: bool,
     ) -> Result<Option<Self>, L::Error> {
         let number = ledger.author(&run.run.author)?.member;
-        let (Some(number), Some(mut survey)) = (number, Self::of(ledger, group, epoch)?) else {
+        let (Some(number), Some(mut survey)) = (number, Self::of(ledger, subject)?) else {
             return Ok(None);
         };
         survey
             .people
             .extend(person(ledger, number)?.map(|it| Person {
-                needs_number: true,
+                needs_number: need_a_number,
                 ..it
             }));
         Ok(Some(survey))
+    }
+
+    /// Takes the next members off a group's [arrears](super::arrears), for about as many `rows` as are left, and gives the log that they
+    /// are to be brought level in.
+    pub fn of_arrears<L: Ledger>(
+        ledger: &mut L,
+        subject: Subject,
+        rows: &mut usize,
+    ) -> Result<Option<(Self, Within)>, L::Error> {
+        let mut all = AllArrears.get(ledger)?.unwrap_or_default();
+        let Some(owed) = all.first_mut().filter(|_| *rows > 0) else {
+            return Ok(None);
+        };
+        let Some(mut survey) = Self::of(ledger, subject)? else {
+            return Ok(None);
+        };
+        let (group, channel) = (subject.group, owed.channel);
+        let room = survey.rooms.iter().find(|it| owed.are_of(it.within));
+        let roles = [room.map_or(&[][..], |it| &it.roles), &owed.former].concat();
+        *rows -= 1;
+        for number in owed.members.by_ref() {
+            let row = ledger.page(PageKey::member(number))?.member(number);
+            let held = row.map_or(&[][..], |it| &it.roles);
+            let mut cost = usize::from(number % PAGE_ROWS == PAGE_ROWS - 1);
+            if held.iter().any(|it| roles.contains(it)) {
+                cost += 2 + held.len();
+                survey.people.extend(person(ledger, number)?);
+            }
+            *rows = rows.saturating_sub(cost);
+            if *rows == 0 {
+                break;
+            }
+        }
+        all.retain(|it| !it.members.is_empty());
+        AllArrears.put(ledger, &all);
+        Ok(Some((survey, Within { group, channel })))
     }
 
     /// The private channels.
@@ -114,7 +172,8 @@ impl Survey {
         self.rooms.iter().map(|it| it.within)
     }
 
-    fn of<L: Ledger>(ledger: &mut L, group: GroupId, epoch: u32) -> Result<Option<Self>, L::Error> {
+    fn of<L: Ledger>(ledger: &mut L, subject: Subject) -> Result<Option<Self>, L::Error> {
+        let (group, epoch) = (subject.group, subject.epoch);
         let core = core(ledger)?;
         let room = |(within, readers): (Within, _)| {
             let channel = core.channel(&within.channel).map(|it| it.1);
@@ -133,11 +192,13 @@ impl Survey {
             return Ok(None);
         };
         let roles = core.roles.iter().map(|it| it.spec.clone()).collect();
-        let (owner, has_seal) = (core.owner, core.seal.is_some());
+        let (owner, known, has_seal) = (core.owner, core.known, core.seal.is_some());
         let is_sealed = has_seal || epoch > 1 && seal::lineage(ledger)?.is_due(epoch);
         Ok(person(ledger, owner)?.map(|owner| Self {
             host,
             epoch,
+            is_joined: subject.rules >= JOINED_SINCE_RULES,
+            known,
             owner: owner.did,
             roles,
             is_sealed,
@@ -182,7 +243,7 @@ fn concerns_channels(entry: &Entry) -> bool {
 }
 
 #[expect(clippy::expect_used, reason = "the core's key holds the core")]
-pub(super) fn core<L: Ledger>(ledger: &mut L) -> Result<&Core, L::Error> {
+pub(in crate::rules) fn core<L: Ledger>(ledger: &mut L) -> Result<&Core, L::Error> {
     let page = ledger.page(PageKey::Core)?;
     Ok(page.core().expect("the core's key holds the core"))
 }
@@ -214,6 +275,7 @@ fn person<L: Ledger>(ledger: &mut L, number: MemberNo) -> Result<Option<Person>,
     };
     Ok(Some(Person {
         did: row.did,
+        number,
         standing: row.standing,
         hidden: hiding(ledger, &row.did)?,
         roles: row.roles,

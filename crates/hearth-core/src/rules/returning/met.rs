@@ -44,7 +44,28 @@ pub(in crate::rules) fn is_met<L: Ledger>(
             let is_spent = Spent(invite).get(ledger)? == Some(u32::MAX);
             Ok(is_spent || !is_held && is_saved(ledger, &invite)?)
         }
+        // Whoever is put out loses all their roles.
+        Closes::Holding { did, .. }
+            if is_outdone(
+                ledger,
+                Closes::Standing {
+                    did,
+                    to: Standing::Removed,
+                },
+                after,
+            )? =>
+        {
+            Ok(true)
+        }
         _ => Ok(is_replaced(ledger, closing)? || is_outdone(ledger, closing.closes, after)?),
+    }
+}
+
+/// What a closing sets, if that can be set back.
+fn subject_of(closes: Closes) -> Option<Subject> {
+    match closes {
+        Closes::Hiding { role } => Some(Subject::Version(role)),
+        other => Value::of_closing(other).map(|it| it.0),
     }
 }
 
@@ -73,8 +94,8 @@ fn is_outdone<L: Ledger>(ledger: &mut L, closes: Closes, after: Seq) -> Result<b
 fn is_replaced<L: Ledger>(ledger: &mut L, closing: &NamedClosing) -> Result<bool, L::Error> {
     let ranking = Ranking::of(ledger)?;
     let stamp = ranking.stamp(ledger, closing.id)?;
-    match Value::of_closing(closing.closes).filter(|_| stamp.was_lost()) {
-        Some((subject, _)) => Ok(ranking.contest(ledger, subject)?.replaces(&stamp)),
+    match subject_of(closing.closes).filter(|_| stamp.was_lost()) {
+        Some(subject) => Ok(ranking.contest(ledger, subject)?.replaces(&stamp)),
         None => Ok(false),
     }
 }
@@ -85,7 +106,7 @@ pub(in crate::rules) fn is_replaced_by<L: Ledger>(
     closing: &NamedClosing,
     run: &OpenRun,
 ) -> Result<bool, L::Error> {
-    let subject = Value::of_closing(closing.closes).map(|it| it.0);
+    let subject = subject_of(closing.closes);
     let sets_it = |action: &Action| {
         matches!(action, Action::Prove { .. })
             || Subject::all_of(action, run.run.author).contains(&subject)
@@ -124,7 +145,7 @@ pub(in crate::rules) fn closing_behind<L: Ledger>(
     ledger: &mut L,
     NamedClosing { id, closes }: NamedClosing,
 ) -> Result<EditId, L::Error> {
-    if let Some((subject, _)) = Value::of_closing(closes)
+    if let Some(subject) = subject_of(closes)
         && PastOf(id).get(ledger)?.is_none()
         && Contest::has_begun(ledger, &subject)?
     {

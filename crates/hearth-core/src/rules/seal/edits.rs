@@ -1,13 +1,54 @@
 //! What members and the operator ask of a seal. None of it waits for another edit.
 
 use super::passing::sealed;
-use super::{Reported, Waived, doubt, is_unlisted, lineage, vouching};
+use super::{Reported, Waived, doubt, is_unlisted, lineage, state, vouching};
 use crate::page::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Decided, Ledger, Memo, returning};
 use crate::{
-    Closes, Closings, EditId, Effect, NamedClosing, PublicKey, Reason, Signed, Warrant, limits,
+    Closes, Closings, EditId, Effect, NamedClosing, Place, PublicKey, Reason, Signed, Warrant,
+    limits,
 };
+
+/// The closings in the host's `word` that are neither saved, waived nor listed: those that are missing, and those that
+/// have been met `since` the loss.
+pub(super) fn sort_recalled<L: Ledger>(
+    ledger: &mut L,
+    word: &Signed<Closings>,
+    since: Place,
+) -> Result<(Vec<NamedClosing>, Vec<NamedClosing>), L::Error> {
+    let (mut missing, mut outdone) = (Vec::new(), Vec::new());
+    for closing in word.unverified().map_or(Vec::new(), |it| it.closings) {
+        if Waived::Closing(closing.id).get(ledger)?.is_some()
+            || state(ledger)?.is_some_and(|it| it.missing.contains(&closing))
+            || matches!(ledger.decided(&closing.id)?, Some(Decided::Saved { .. }))
+        {
+            continue;
+        }
+        match returning::is_met(ledger, &closing, since.seq)? {
+            true => outdone.push(closing),
+            false => missing.push(closing),
+        }
+    }
+    Ok((missing, outdone))
+}
+
+/// The step that has the seal wait for the `missing` closings too, if it has room for them.
+pub(super) fn waits_for<L: Ledger>(
+    ledger: &mut L,
+    since: Place,
+    missing: Vec<NamedClosing>,
+) -> Result<Option<SealStep>, L::Error> {
+    let (listed, more) = state(ledger)?.map_or((0, false), |it| (it.missing.len(), it.more));
+    let has_room = listed + missing.len() <= limits::MISSING;
+    Ok(has_room.then_some(SealStep::Waits {
+        epoch: since.epoch,
+        after: since.seq,
+        awaited: Vec::new(),
+        more,
+        missing,
+    }))
+}
 
 impl<L: Ledger> Case<'_, L> {
     /// Has the seal wait for those of the closings that are missing. The node that took the edit has
@@ -15,22 +56,8 @@ impl<L: Ledger> Case<'_, L> {
     pub(in crate::rules) fn recall(&mut self, word: &Signed<Closings>) -> Ruling<Effect, L> {
         let lineage = lineage(self.ledger).map_err(Halt::Storage)?;
         let since = lineage.latest().ok_or(Reason::NoChange)?;
-        let seal = self.core()?.seal.as_deref();
-        let (known, more) = seal.map_or((Vec::new(), false), |it| (it.missing.clone(), it.more));
-        let (mut missing, mut outdone) = (Vec::new(), Vec::new());
-        for closing in word.unverified().map_or(Vec::new(), |it| it.closings) {
-            let waiver = Waived::Closing(closing.id).get(self.ledger);
-            if waiver.map_err(Halt::Storage)?.is_some()
-                || known.contains(&closing)
-                || matches!(self.decided(&closing.id)?, Some(Decided::Saved { .. }))
-            {
-                continue;
-            }
-            match returning::is_met(self.ledger, &closing, since.seq).map_err(Halt::Storage)? {
-                true => outdone.push(closing),
-                false => missing.push(closing),
-            }
-        }
+        let sorted = sort_recalled(self.ledger, word, since);
+        let (mut missing, outdone) = sorted.map_err(Halt::Storage)?;
         if missing.is_empty() {
             ensure(!outdone.is_empty(), Reason::NoChange)?;
             for closing in &outdone {
@@ -42,17 +69,8 @@ impl<L: Ledger> Case<'_, L> {
         }
         // An entry takes one step, so the host's next one notes these as met.
         missing.extend(outdone);
-        if known.len() + missing.len() > limits::MISSING {
-            return Err(sealed());
-        }
-        let step = SealStep::Waits {
-            epoch: since.epoch,
-            after: since.seq,
-            awaited: Vec::new(),
-            more,
-            missing,
-        };
-        Ok(step.into_effect(self.id))
+        let step = waits_for(self.ledger, since, missing).map_err(Halt::Storage)?;
+        Ok(step.ok_or_else(sealed)?.into_effect(self.id))
     }
 
     /// An awaited member could hold the seal by not reporting, so their word is enough to hold it.

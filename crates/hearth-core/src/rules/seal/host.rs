@@ -3,12 +3,13 @@
 //! They depend on what an audit cannot see: the epoch, edits that only waited, and which devices
 //! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
 
+use super::edits::{sort_recalled, waits_for};
 use super::{LineageOf, doubt, is_unlisted, lineage, state, vouching};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Decided, Ledger, Memo, Twin, private, reset, returning};
 use crate::{
     Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
-    Precedent, RoleSpec, Standing, limits,
+    Precedent, Retry, RoleSpec, Standing, Wait, limits,
 };
 
 /// Whoever has one of these can make a closing, or can let someone else.
@@ -113,6 +114,16 @@ pub fn after_run<L: Ledger>(
     let mut awaited = seal.awaited.clone();
     let mut shut =
         Vec::from_iter((run.edits.iter()).filter_map(|(_, it)| it.action.closes(author)));
+    for (_, edit) in &run.edits {
+        if let Action::AssignRole {
+            role,
+            member: did,
+            on: false,
+        } = edit.action
+        {
+            shut.push(Closes::Holding { did, role });
+        }
+    }
     // An invite with two names can be ended by either, and the run may have given it the second.
     let listed = missing.iter().chain(claimed.iter().map(|it| &it.closing));
     for closes in Vec::from_iter(listed.map(|it| it.closes).chain(shut.iter().copied())) {
@@ -151,6 +162,33 @@ pub fn after_run<L: Ledger>(
     }
     let is_news = !closings.is_empty() || !devices.is_empty();
     Ok(is_news.then_some(SealStep::Met { closings, devices }))
+}
+
+/// The step by which a group's seal waits for the closings that a `run` recalls to one of its private logs, if any are
+/// missing. It is an error if the seal has no room for them.
+pub fn recalled_in_private<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+) -> Result<Result<Option<SealStep>, Retry>, L::Error> {
+    let Some(since) = lineage(ledger)?.latest() else {
+        return Ok(Ok(None));
+    };
+    let mut missing = Vec::new();
+    for (_, edit) in &run.edits {
+        if let Action::Recall { closings } = &edit.action {
+            for closing in sort_recalled(ledger, closings, since)?.0 {
+                missing.extend((!missing.contains(&closing)).then_some(closing));
+            }
+        }
+    }
+    if missing.is_empty() {
+        return Ok(Ok(None));
+    }
+    Ok(waits_for(ledger, since, missing)?.map(Some).ok_or(Retry {
+        why: Wait::Sealed,
+        delay_ms: super::DELAY_MS,
+        edit: None,
+    }))
 }
 
 /// The next entry, which takes a step in the host's name.

@@ -22,7 +22,7 @@ pub mod vouching;
 use serde::Serialize;
 
 pub use self::doubt::Doubt;
-pub use self::host::{after_run, before_run, entry_for, may_take};
+pub use self::host::{after_run, before_run, entry_for, may_take, recalled_in_private};
 pub use self::lineage::{Lineage, LineageOf};
 pub(super) use self::passing::DELAY_MS;
 pub use self::passing::outlasts_a_closing;

@@ -19,6 +19,13 @@ use crate::{Action, Class, Did, Effect, Entry, PublicKey, Reason, Seq, Wait, lim
 
 /// The first version of the rules in which devices need vouching.
 pub const SINCE_RULES: u16 = 7;
+/// The first in which that holds for a device's word on a void proof, and for the rest of a profile that it closes.
+pub(in crate::rules) const VOUCHERS_SINCE_RULES: u16 = 8;
+
+/// How an edit waits for its device to be vouched for.
+pub(in crate::rules) fn unvouched<E>() -> Halt<E> {
+    Halt::Early(Wait::Unvouched, DELAY_MS.into())
+}
 
 /// Names the epoch as of which every device in the group is trusted. Without it, that is the group's [newest](Lineage::epoch_at),
 /// so a loss that earlier rules saw through shuts nobody out.
@@ -146,10 +153,14 @@ impl<L: Ledger> Case<'_, L> {
     ///
     /// What only takes away must pass, or a text or a reader would stay. So must a join, since only a member can vouch.
     pub(in crate::rules) fn await_vouching(&mut self, action: &Action) -> Ruling<(), L> {
-        if !self.signer.is_unvouched {
+        if !self.signer.around.is_unvouched {
             return Ok(());
         }
-        let (id, core) = (self.id, self.core()?);
+        let (id, rules, core) = (self.id, self.rules, self.core()?);
+        let old = &core.profile;
+        let rewrites = rules >= VOUCHERS_SINCE_RULES
+            && (action.profile_after(old))
+                .is_some_and(|new| (&new.name, &new.about) != (&old.name, &old.about));
         let is_missing = (core.seal.iter().flat_map(|it| &it.missing)).any(|it| it.id == id);
         let needs_no_power = matches!(
             action,
@@ -163,10 +174,10 @@ impl<L: Ledger> Case<'_, L> {
             || action.class() == Class::Withdrawal
             || matches!(action, Action::Join { .. } | Action::RequestJoin {})
             || self.is_report(action)?
-            || self.tightens(action)?;
+            || !rewrites && self.tightens(action)?;
         match passes {
             true => Ok(()),
-            false => Err(Halt::Early(Wait::Unvouched, DELAY_MS.into())),
+            false => Err(unvouched()),
         }
     }
 

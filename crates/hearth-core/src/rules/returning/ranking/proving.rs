@@ -9,7 +9,8 @@ use super::Stamp;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::Subject;
 use crate::rules::returning::void;
-use crate::rules::{Barred, Decided, Ledger, Memo, Signer, is_member};
+use crate::rules::seal::vouching;
+use crate::rules::{Around, Barred, Decided, Ledger, Memo, Signer, is_member};
 use crate::{
     Action, Did, Earlier, Edit, EditId, Effect, Origin, Permission, Precedent, PublicKey, Reason,
 };
@@ -67,6 +68,9 @@ impl<L: Ledger> Case<'_, L> {
         ensure(self.is_live(key)?, Reason::KeyRevoked)?;
         let actor = self.actor(&Action::Prove { edit: id })?;
         self.permitted(actor, Permission::Invite)?;
+        if self.signer.around.is_voucher_unvouched {
+            return Err(vouching::unvouched());
+        }
         let mut is_news = false;
         for Earlier { id, .. } in precedent.first_origin().after.into_iter().flatten() {
             if !self.is_welcome(id)? {
@@ -106,7 +110,10 @@ impl<L: Ledger> Case<'_, L> {
             did: self.signer.did,
             key,
             is_revoked: self.signer.is_revoked && key == self.signer.key,
-            is_unvouched: false,
+            around: Around {
+                is_unvouched: self.signer.around.is_voucher_unvouched,
+                ..self.signer.around.clone()
+            },
             known: self.signer.known.clone(),
             has_resent: self.signer.has_resent.clone(),
             has_twins: self.signer.has_twins.clone(),
@@ -153,6 +160,7 @@ impl<L: Ledger> Case<'_, L> {
             Err(Halt::Rejected(it)) if it.reason == Reason::NoChange => Ok(void(case.id)),
             other => other,
         })?;
+        self.await_vouching(action)?;
         let precedent = self.credible_part(precedent, &sets)?;
         let tightens = self.tightens(action)?;
         self.returned_ms = Some(self.now_ms);

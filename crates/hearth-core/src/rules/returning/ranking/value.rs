@@ -120,7 +120,10 @@ impl Value {
             }
             Closes::Profile { open } => Some((Subject::Profile, Self::Private(open))),
             Closes::Door {} => Some((Subject::Approval, Self::Forbids(true))),
-            Closes::Invite { .. } | Closes::Key { .. } => None,
+            Closes::Holding { did, role } => {
+                Some((Subject::Holding(role, did), Self::Forbids(true)))
+            }
+            Closes::Invite { .. } | Closes::Key { .. } | Closes::Hiding { .. } => None,
         }
     }
 
