@@ -56,7 +56,7 @@ async fn page(State(front): State<Front>) -> impl IntoResponse {
     #[rustfmt::skip]
     let gauges = [
         ("ready", "Whether /ready answers 200", front.unready().is_none().into()),
-        ("upstreams", "The upstreams that answer, and are neither slow nor cut off", front.carriers.count_fit(Lane::Live)),
+        ("upstreams", "The upstreams that answer, and are neither slow nor cut off", front.carriers.count_sound(Lane::Live)),
         ("connections", "Clients' open connections", places.open),
         ("groups_followed", "The groups that have a reader here", audiences.len()),
         ("readers", "Their readers, each counted for every group that it follows", readers().sum()),

@@ -3,7 +3,7 @@
 //! One is for edits that a member waits for, and for retractions. The other is for backlog and
 //! bodies, so those never stand before them, in any queue on the way. A guest whose link ends is
 //! told, and moves to a link that is open already. So does one that waits for an answer from an upstream
-//! that is unfit while another is not. The rest stay, or one late node would make work for all the others.
+//! that is [unfit](super::vigil) while another answers. The rest stay, or one late node would make work for all the others.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,16 +14,18 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::vigil::BEAT;
 use super::{Lane, Link, Routes, Upstream};
 
 /// How often an upstream that is down is dialled.
 const REDIAL: Duration = Duration::from_millis(400);
-/// The lanes, and for how many beats an upstream may be unfit before its writers leave each. A backlog
+/// The lanes, and for how long an upstream may be unfit before its writers leave each. A backlog
 /// can wait, and costs more to send again.
-const LANES: [(Lane, u32); 2] = [(Lane::Live, 1), (Lane::Bulk, 10)];
-/// After this many beats on end its other guests leave too, since their offers may be out of other nodes' reach.
-const LASTING_BEATS: u32 = 300;
+const LANES: [(Lane, Duration); 2] = [
+    (Lane::Live, Duration::ZERO),
+    (Lane::Bulk, Duration::from_millis(900)),
+];
+/// After this long on end its other guests leave too, since their offers may be out of other nodes' reach.
+const LASTING: Duration = Duration::from_secs(30);
 
 /// A client shows and offers all anew when it moves, so a lobby must be this much more than twice as full as another.
 const WORTH_A_MOVE: usize = 16;
@@ -54,15 +56,20 @@ impl Carrier {
     }
 
     fn is_to_sound_node(&self) -> bool {
-        self.link.node.is_some() && !self.upstream.has_lately_failed()
+        self.link.node.is_some() && self.upstream.is_preferred()
     }
 
-    /// Whether nothing speaks against it, for `group` or in general.
+    /// Whether its guests may stay, for `group` or in general.
     pub(crate) fn is_fit(&self, group: Option<&GroupId>) -> bool {
-        let is_sound =
-            self.link.is_open() && !self.link.is_outdated() && !self.upstream.is_shunned();
-        let excuses = self.upstream.vigil.excuses.lock();
-        is_sound && !excuses.is_cut_off() && !group.is_some_and(|it| excuses.is_recent(it))
+        let vigil = &self.upstream.vigil;
+        let is_there = self.link.is_open() && !self.link.is_outdated() && !vigil.is_left();
+        let excuses = vigil.excuses.lock();
+        is_there && !excuses.is_cut_off() && !group.is_some_and(|it| excuses.is_recent(it))
+    }
+
+    /// Whether it is fit, and neither silent nor slow.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.is_fit(None) && !self.upstream.vigil.is_avoided()
     }
 
     /// Whether it has been unfit for so long that its writers are being sent away.
@@ -102,9 +109,9 @@ impl Carriers {
         });
         for upstream in carriers.routes.to_any() {
             tokio::spawn(upstream.clone().keep_knocking());
-            for (lane, beats) in LANES {
+            for (lane, grace) in LANES {
                 tokio::spawn(carriers.clone().keep_open(upstream.clone(), lane));
-                tokio::spawn(carriers.clone().keep_fit(upstream.clone(), lane, beats));
+                tokio::spawn(carriers.clone().keep_fit(upstream.clone(), lane, grace));
             }
         }
         carriers
@@ -132,20 +139,22 @@ impl Carriers {
         }
     }
 
-    async fn keep_fit(self: Arc<Self>, upstream: Arc<Upstream>, lane: Lane, most_beats: u32) {
-        let mut unfit_beats = 0;
+    async fn keep_fit(self: Arc<Self>, upstream: Arc<Upstream>, lane: Lane, grace: Duration) {
+        let mut unfit_since = None;
         loop {
-            sleep(BEAT).await;
+            upstream.vigil.next_beat().await;
             let Some(carrier) = self.to(&upstream, lane) else {
                 continue;
             };
-            unfit_beats = match carrier.is_fit(None) {
-                true => 0,
-                false => unfit_beats + 1,
+            unfit_since = (!carrier.is_fit(None)).then(|| unfit_since.unwrap_or_else(Instant::now));
+            let has_lasted = |span| unfit_since.is_some_and(|at| at.elapsed() >= span);
+            let is_better = |it: &Carrier| {
+                let answers = it.upstream.vigil.answers() || upstream.vigil.is_gone();
+                it.lane == lane && it.is_fit(None) && answers
             };
-            let is_avoided = unfit_beats >= most_beats && self.has_fit(lane, None);
+            let is_avoided = has_lasted(grace) && self.all.read().iter().any(is_better);
             carrier.link.is_avoided.store(is_avoided, Relaxed);
-            if is_avoided && (carrier.is_cut_off() || unfit_beats >= LASTING_BEATS) {
+            if is_avoided && (carrier.is_cut_off() || has_lasted(LASTING)) {
                 carrier.link.send_guests_away();
             } else if is_avoided {
                 carrier.link.send_awaiting_guests_away();
@@ -162,9 +171,9 @@ impl Carriers {
         (self.all.read().iter()).any(|it| it.lane == lane && it.is_fit(group))
     }
 
-    pub(crate) fn count_fit(&self, lane: Lane) -> usize {
-        let is_fit = |it: &&Carrier| it.lane == lane && it.is_fit(None);
-        self.all.read().iter().filter(is_fit).count()
+    pub(crate) fn count_sound(&self, lane: Lane) -> usize {
+        let is_sound = |it: &&Carrier| it.lane == lane && it.is_sound();
+        self.all.read().iter().filter(is_sound).count()
     }
 
     /// Whether every upstream that it reaches says that it knows of no leader.
@@ -204,13 +213,16 @@ impl Carriers {
             .cloned()
     }
 
-    /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop. If that has
-    /// lately failed they go to another replica, since any other node must ask the leader about each proof.
+    /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop. If that is
+    /// unfit they go to another replica, since any other node must ask the leader about each proof.
     /// Backlog is checked wherever it arrives, so it is spread over the nodes.
     pub(crate) fn choose(&self, errand: Errand) -> Option<Carrier> {
         let group = errand.group.filter(|_| errand.lane == Lane::Live);
         let (ranked, leader) = match group {
-            Some(group) => (self.routes.to(group), self.routes.leader_of(&group)),
+            Some(group) => (
+                self.routes.ranked_for(group).0,
+                self.routes.leader_of(&group),
+            ),
             None => (self.routes.to_any(), None),
         };
         let is_open = |it: &Carrier| {
@@ -219,13 +231,12 @@ impl Carriers {
         let open = ranked.iter().filter_map(|it| self.to(it, errand.lane));
         let (fit, unfit): (Vec<_>, Vec<_>) =
             (open.filter(is_open)).partition(|it| it.is_fit(errand.group.as_ref()));
-        let mut nodes = fit.iter().take_while(|it| it.is_to_sound_node());
         let best = match errand.lane {
-            Lane::Live => nodes.find(|it| it.link.node == leader).or_else(|| {
-                let holders = self.routes.holders_of(group?);
-                (fit.iter()).find(|it| it.link.node.is_some_and(|node| holders.contains(&node)))
-            }),
-            _ => (errand.draw.checked_rem(nodes.clone().count())).and_then(|it| nodes.nth(it)),
+            Lane::Live => leader.and_then(|_| fit.iter().find(|it| it.link.node == leader)),
+            _ => {
+                let mut nodes = fit.iter().take_while(|it| it.is_to_sound_node());
+                (errand.draw.checked_rem(nodes.clone().count())).and_then(|it| nodes.nth(it))
+            }
         };
         best.or(fit.first()).or(unfit.first()).cloned()
     }

@@ -55,6 +55,11 @@ impl Excuses {
         (self.groups.get(group)).is_some_and(|at| at.elapsed() < REPEATED)
     }
 
+    /// Whether it has just said that it cannot serve `group`, or any.
+    pub(super) fn covers(&self, group: &GroupId) -> bool {
+        self.is_cut_off() || self.is_recent(group)
+    }
+
     /// Whether its last word on `group` was one.
     pub(super) fn stands(&self, group: &GroupId) -> bool {
         (self.groups.get(group)).is_some_and(|at| at.elapsed() < REMEMBERED)

@@ -42,15 +42,14 @@ const QUEUED_MESSAGES: usize = 32 << 10;
 const SUBSCRIPTION_MESSAGES: usize = 64;
 /// A link on which nothing waits, that is backed up, or that brings other things, is pinged once in this many beats.
 const IDLE_BEATS: u32 = 5;
-/// How long an upstream is shunned when it says that it is slower than others.
-const SLOW: Duration = Duration::from_secs(6);
 /// How many times longer a probe may take if its upstream shows by frames that it has a majority.
 const BUSY_PROBE_WAITS: u32 = 3;
 /// The pause after a call that a talking upstream did not answer.
 const UNANSWERED_PAUSE_MS: u32 = 2_000;
 /// An upstream that says nothing for this long is given up.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How many times as long a link with guests, or amid a message, may be silent while the upstream is heard on another.
+/// How many times as long a link may be silent while the upstream is heard on another, if it has guests, is amid a
+/// message, or the upstream is busy.
 const CROWDED_SILENCES: u32 = 7;
 /// A message that has been arriving for this long may be taking the whole line, and excuses such a link until it ends.
 const CRAWL: Duration = Duration::from_secs(10);
@@ -76,6 +75,15 @@ pub(crate) struct Link {
     waiting: Arc<Mutex<Waiting>>,
     /// Held while a poll is out, since another would take its place.
     polling: tokio::sync::Mutex<()>,
+}
+
+/// What a feed stands to lose by staying with an upstream that does not confirm it.
+#[derive(Clone, Copy)]
+pub(crate) struct Stake {
+    /// Whether its last confirmation is recent enough for it to send bodies.
+    pub(crate) is_confirmed: bool,
+    /// Whether more than a few readers watch it.
+    pub(crate) has_crowd: bool,
 }
 
 /// Who gets what comes in. It is emptied when the connection ends, which tells them all.
@@ -265,9 +273,8 @@ impl Link {
 
     /// A link that is still open has answered its pings.
     fn unanswered(&self) -> Problem {
-        let message = "the server that holds this group is busy; try again in a while";
         match self.is_open() && !self.is_outdated() {
-            true => Problem::busy(message, UNANSWERED_PAUSE_MS),
+            true => busy(),
             false => lost(),
         }
     }
@@ -317,19 +324,20 @@ impl Link {
         }
     }
 
-    /// Whether the upstream says that the whole host is late, and nothing says that `group` would fare better elsewhere.
-    fn is_only_late(&self, group: &GroupId) -> bool {
-        self.vigil.says_late()
+    /// Whether a feed should stay although it is not confirmed: the upstream is late with everything, and nothing says
+    /// that `group` would fare better elsewhere. Its own word on that may be false, so a crowd does not go by that.
+    fn is_only_late(&self, group: &GroupId, stake: Stake) -> bool {
+        stake.is_confirmed
+            && (self.vigil.is_busy() || self.vigil.says_late() && !stake.has_crowd)
             && self.vigil.is_sound()
             && !self.vigil.excuses.lock().is_recent(group)
     }
 
-    /// Whether a feed that nobody watches may [try](super::trials) the upstream now. One that `can_wait` leaves a late one alone.
-    pub(crate) fn begin_trial(&self, group: &GroupId, can_wait: bool) -> bool {
+    /// Whether a feed that nobody watches may [try](super::trials) the upstream now. It leaves a late one alone.
+    pub(crate) fn begin_trial(&self, group: &GroupId, stake: Stake) -> bool {
         let is_cut_off = self.vigil.excuses.lock().is_cut_off();
         is_cut_off
-            || !(can_wait && self.is_only_late(group))
-                && self.vigil.trials.lock().take(Instant::now())
+            || !self.is_only_late(group, stake) && self.vigil.trials.lock().take(Instant::now())
     }
 
     pub(crate) fn pass_trial(&self) {
@@ -337,14 +345,14 @@ impl Link {
     }
 
     /// Probes a followed group. An upstream that does not answer within `wait` may be cut off from
-    /// the majority, so the group's subscription ends, and its pump tries another. A feed that `can_wait` stays
-    /// with one that is only late.
+    /// the majority, so the group's subscription ends, and its pump tries another. It stays with one that
+    /// is only late.
     pub(crate) async fn probe(
         &self,
         group: GroupId,
         nonce: Option<Hash>,
         wait: Duration,
-        can_wait: bool,
+        stake: Stake,
     ) -> Option<(Confirmed, Vec<ConfirmedHeads>)> {
         let probe = |token| {
             ClientMessage::Probe(Probe {
@@ -362,7 +370,7 @@ impl Link {
             Err(_) if self.waiting.lock().frames > frames => asked.await,
             Err(_) => None,
         };
-        if answer.is_none() && can_wait && self.is_only_late(&group) {
+        if answer.is_none() && self.is_only_late(&group, stake) {
             count!("upstream_probes_late");
             return None;
         }
@@ -594,6 +602,7 @@ async fn run(
 
 /// On a thin line, one link's long reply can starve the others. Ending one with guests would send
 /// all its clients away, and their calls with them. Ending one amid a message would waste what has come.
+/// Ending one to a busy node would have all that waits on it asked again.
 async fn unless_silent<T>(
     lane: Lane,
     ear: &Ear,
@@ -601,14 +610,14 @@ async fn unless_silent<T>(
     next: impl Future<Output = T>,
 ) -> std::io::Result<T> {
     let (mut next, has_guests) = (pin!(next), matches!(lane, Lane::Live | Lane::Bulk));
-    let is_crowded = || vigil.heard.lock().elapsed() < SILENCE / 2;
+    let is_crowded = || vigil.heard().elapsed() < SILENCE / 2;
     let is_starved = || (vigil.crawled.lock()).is_some_and(|at| at.elapsed() < SILENCE);
     let mut silences = 0;
     loop {
         silences += 1;
         let is_excused = || silences < CROWDED_SILENCES && is_crowded() || is_starved();
         match ear.within(SILENCE, &mut next).await {
-            Err(_) if (has_guests || ear.is_amid()) && is_excused() => {}
+            Err(_) if (has_guests || ear.is_amid() || vigil.is_busy()) && is_excused() => {}
             done => return done,
         }
     }
@@ -623,7 +632,7 @@ fn shows_work(message: &ServerMessage) -> bool {
     }
 }
 
-/// Has the upstream pinged, and shunned while it is silent. Silence is counted in beats, so a process
+/// Has the upstream pinged, and its silences noted. Silence is counted in beats, so a process
 /// that is held up itself blames nobody.
 async fn watch(
     lane: Lane,
@@ -639,7 +648,7 @@ async fn watch(
         beats.tick().await;
         let is_heard = ear.take_bytes() > 0;
         if is_heard {
-            *vigil.heard.lock() = Instant::now();
+            vigil.hear();
         }
         let has_worked = is_at_work.swap(false, Relaxed);
         amid = (amid + BEAT) * u32::from(ear.is_amid() && !has_worked);
@@ -653,9 +662,11 @@ async fn watch(
             is_pinged = false;
         } else if is_pinged {
             silence += BEAT;
+            vigil.note_silence(silence);
         }
-        if silence >= vigil.patience() {
-            vigil.shun(2 * BEAT);
+        // Any other link would have ended by now.
+        if lane == Lane::Live && silence >= SILENCE {
+            vigil.note_stuck();
         }
         let is_idle = {
             let waiting = waiting.lock();
@@ -752,7 +763,7 @@ async fn deliver(
             return Ok(());
         }
         ServerMessage::Slow(_) => {
-            vigil.shun(SLOW);
+            vigil.note_slow();
             return Ok(());
         }
         ServerMessage::Barred(barred) => barred.group,
@@ -772,6 +783,11 @@ async fn deliver(
         pump.send(message).await.ok();
     }
     Ok(())
+}
+
+pub(super) fn busy() -> Problem {
+    let message = "the server that holds this group is busy; try again in a while";
+    Problem::busy(message, UNANSWERED_PAUSE_MS)
 }
 
 pub(super) fn lost() -> Problem {

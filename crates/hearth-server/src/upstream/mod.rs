@@ -9,6 +9,7 @@ mod carriers;
 mod excuses;
 mod gathering;
 mod guest;
+mod leads;
 mod link;
 mod routes;
 mod trials;
@@ -31,7 +32,7 @@ use tokio_websockets::Message;
 pub(crate) use self::carriers::{Carrier, Carriers, Errand, InLobby};
 pub(crate) use self::gathering::NAMED_ENTRIES;
 pub(crate) use self::guest::Guest;
-pub(crate) use self::link::{Link, Subscription};
+pub(crate) use self::link::{Link, Stake, Subscription};
 pub(crate) use self::routes::Routes;
 use self::vigil::Vigil;
 use crate::pass::{Asker, Passes};
@@ -48,8 +49,6 @@ pub(crate) struct Confirmed {
 const DIAL_WAIT: Duration = Duration::from_secs(2);
 /// How long a failure to connect is given as the answer, without trying again.
 const REDIAL: Duration = Duration::from_millis(200);
-/// How long it is then no alternative to an upstream that is only slow.
-const UNREACHABLE: Duration = Duration::from_secs(1);
 /// The least time between two tries to replace a link whose server cannot serve something.
 const REPLACE: Backoff = Backoff::new(1_000, 30_000);
 /// An upstream that is silent on all its links for the first time is knocked on, and has the second to accept.
@@ -131,20 +130,16 @@ impl Upstream {
     }
 
     /// Sorts `upstreams` into the order to try them in: those that never failed as they are, then
-    /// the others by how long ago they did. One that answers goes before one that is silent, since
+    /// the others by how long ago they did. One that answers goes before one that is avoided, since
     /// its fault may have been only about some group that nobody can serve.
     pub(crate) fn rank(upstreams: &mut [Arc<Self>]) {
-        upstreams.sort_by_cached_key(|it| (it.is_silent(), *it.vigil.faulted.lock()));
+        let place = |it: &Vigil| (it.is_gone(), it.is_avoided(), *it.faulted.lock());
+        upstreams.sort_by_cached_key(|it| place(&it.vigil));
     }
 
-    /// Whether it is shunned, or has lately not answered a dial.
-    fn is_silent(&self) -> bool {
-        self.is_shunned() || !self.has_greeted() && self.has_lately_failed()
-    }
-
-    /// Makes this the last to be tried.
+    /// Makes this the last to be tried among its like.
     pub(crate) fn fault(&self) {
-        *self.vigil.faulted.lock() = Some(Instant::now());
+        self.vigil.fault();
     }
 
     /// It gave a stale reply, which `took` so long. One that went stale by waiting shows only that it is busy.
@@ -155,12 +150,7 @@ impl Upstream {
         }
     }
 
-    /// Whether it is silent, or says that it is slow.
-    pub(crate) fn is_shunned(&self) -> bool {
-        self.vigil.is_shunned()
-    }
-
-    /// Does `work`, which waits on this upstream, unless that goes silent while one of `others` has not.
+    /// Does `work`, which waits on this upstream, unless that is [avoided](vigil) while one of `others` answers.
     pub(crate) async fn unless_outdone<T, E: From<Problem>>(
         &self,
         others: &[Arc<Self>],
@@ -174,12 +164,12 @@ impl Upstream {
         }
     }
 
-    /// Shuns it whenever it is silent and its machine accepts no connection, however patient false alarms have made
+    /// Gives it up whenever it is silent and its machine accepts no connection, however patient false alarms have made
     /// this server. A starved node is just as silent, but its kernel still accepts. It needs a link that is pinged.
     async fn keep_knocking(self: Arc<Self>) {
         let mut knocked = Instant::now();
         loop {
-            let due = knocked.max(*self.vigil.heard.lock()) + KNOCK.0;
+            let due = knocked.max(self.vigil.heard()) + KNOCK.0;
             if Instant::now() < due {
                 sleep_until(due).await;
                 continue;
@@ -187,9 +177,9 @@ impl Upstream {
             knocked = Instant::now();
             if self.has_greeted()
                 && (timeout(KNOCK.1, self.network.knock(&self.address)).await).is_err()
-                && *self.vigil.heard.lock() < knocked
+                && self.vigil.heard() < knocked
             {
-                self.vigil.shun(UNREACHABLE);
+                self.vigil.give_up();
             }
         }
     }
@@ -207,29 +197,28 @@ impl Upstream {
     /// A new connection, and the greeting that came on it.
     pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
         hearth_client::count!("upstream_dials");
-        let (mut dial, patience) = (
-            pin!(self.dial_wait.within(self.dial())),
-            self.vigil.patience(),
-        );
+        let (began, patience) = (Instant::now(), self.vigil.patience());
+        let mut dial = pin!(self.dial_wait.within(self.dial()));
         let dialled = match timeout(patience, &mut dial).await {
             Ok(dialled) => dialled,
             Err(_) => {
-                // Its asker may now go elsewhere, so a far upstream has to be given longer next time.
-                self.vigil.heard_after(patience);
-                self.vigil.shun(REDIAL);
+                self.vigil.note_silence(patience);
                 dial.await
             }
         };
-        *self.greeted.lock() = match &dialled {
-            Ok((_, hello)) => Some(hello.node),
-            _ => None,
-        };
         let cause = match dialled {
-            Ok(connection) => return Ok(connection),
+            Ok((socket, hello)) => {
+                self.vigil.hear();
+                *self.greeted.lock() = Some(hello.node);
+                return Ok((socket, hello));
+            }
+            // Handshakes stand in a line of their own, so a node that its links have heard meanwhile is only busy.
+            Err(_) if self.vigil.heard() > began + patience => return Err(link::busy()),
             Err(error) => error.to_string(),
         };
+        *self.greeted.lock() = None;
         let before = self.vigil.faulted.lock().replace(Instant::now());
-        self.vigil.shun(UNREACHABLE);
+        self.vigil.give_up();
         if before.is_none_or(|at| at.elapsed() > QUIET_LOG) {
             tracing::warn!(upstream = %self.name, cause, "cannot read from a server");
         }
@@ -365,7 +354,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_silent_upstream_is_shunned_at_once_only_if_its_machine_is_gone() {
+    async fn a_silent_upstream_is_given_up_only_if_its_machine_is_gone() {
         for is_there in [true, false] {
             let [mut upstream, _] = named(["silent", "other"]);
             let network = &mut Arc::get_mut(&mut upstream).unwrap().network;
@@ -374,7 +363,7 @@ mod tests {
             tokio::spawn(upstream.clone().keep_knocking());
             for pause_ms in [1_250, 600, 600] {
                 tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-                assert_eq!(upstream.is_shunned(), !is_there);
+                assert_eq!(upstream.vigil.is_gone(), !is_there);
             }
         }
     }
@@ -395,6 +384,7 @@ mod tests {
         let [silent, sound] = all.clone();
         *sound.greeted.lock() = Some(None);
         silent.fault();
+        silent.vigil.give_up();
         // The silent one has its turn again in the end, since it may be back.
         for (seconds, first) in [(2, "sound"), (60, "silent")] {
             tokio::time::advance(Duration::from_secs(seconds)).await;

@@ -25,13 +25,13 @@ pub(crate) async fn metric(relay: &Relay, name: &str) -> f64 {
     page.lines().find_map(value).unwrap_or(0.0)
 }
 
-async fn until_upstreams(relay: &Relay, count: usize) {
+pub(crate) async fn until_upstreams(relay: &Relay, count: usize) {
     let has_all = async || (metric(relay, "hearth_upstreams").await == count as f64).then_some(());
     eventually("the relay has its links", has_all).await;
 }
 
 /// A relay whose way to each node is a wire.
-async fn wired(cluster: &Cluster) -> (Relay, Vec<Wire>) {
+pub(crate) async fn wired(cluster: &Cluster) -> (Relay, Vec<Wire>) {
     let mut wires = Vec::new();
     for node in cluster.running() {
         wires.push(Wire::to(cluster.address(node)).await);

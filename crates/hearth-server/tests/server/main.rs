@@ -62,6 +62,7 @@ mod sifting;
 mod stalls;
 mod stand_ins;
 mod status;
+mod staying;
 mod steering;
 mod support;
 mod undecided_texts;

@@ -226,7 +226,7 @@ impl Seat {
             return false;
         }
         let is_known =
-            carrier.lane == Lane::Live && carrier.link.is_to_node() && carrier.is_fit(None);
+            carrier.lane == Lane::Live && carrier.link.is_to_node() && carrier.is_sound();
         if !is_known {
             self.send_ping(None);
         }
