@@ -13,7 +13,7 @@ let fading;
 const inTurn = inTurns(1);
 let isSilenced = false;
 
-/** The member has signed out, so nothing more is shown of what waits. The page is loaded anew before anyone signs in. */
+/** The member has signed out, so nothing more of theirs is shown. The page is loaded anew once anyone has signed in. */
 export function silenceNotices() {
   isSilenced = true;
   fixture("toast").togglePopover(false);
@@ -37,9 +37,11 @@ export function toast(text, tone) {
 /**
  * @param {string} question
  * @param {string} yes The label of the button that agrees.
+ * @param {boolean} isSigningIn Whether it is for whoever is signing in, who is asked in a signed-out tab too.
  */
-export async function agrees(question, yes) {
-  return (await show("confirm", { "confirm-text": question, "confirm-yes": yes })) === "yes";
+export async function agrees(question, yes, isSigningIn = false) {
+  const texts = { "confirm-text": question, "confirm-yes": yes };
+  return (await show("confirm", texts, isSigningIn)) === "yes";
 }
 
 /**
@@ -63,9 +65,9 @@ export async function copy(text) {
  * @param {string} id
  * @param {Record<string, string>} texts What its parts say, by their ids.
  */
-function show(id, texts) {
+function show(id, texts, isSigningIn = false) {
   return inTurn(async () => {
-    if (isSilenced) return "";
+    if (isSilenced && !isSigningIn) return "";
     const dialog = /** @type {HTMLDialogElement} */ (fixture(id));
     for (const [part, text] of Object.entries(texts)) fixture(part).textContent = text;
     dialog.returnValue = "";

@@ -50,11 +50,16 @@ function tellCourier() {
   courier?.contentWindow?.postMessage(current, new URL(courier.src).origin);
 }
 
+/** @param {() => void} then It is called when another tab signs in or out. */
+export function onOtherSession(then) {
+  addEventListener("storage", ({ key }) => key === KEY && then());
+}
+
 /** @param {() => void} then It is called when the browser signs out, in this tab or another. */
 export function onSigningOut(then) {
   ended = then;
   const check = () => localStorage.getItem(KEY) !== loaded && leave();
-  addEventListener("storage", ({ key }) => key === KEY && check());
+  onOtherSession(check);
   addEventListener("pageshow", check);
   addEventListener("message", ({ source }) => source === courier?.contentWindow && leave());
 }
@@ -155,10 +160,16 @@ export const DISCARDS = "Whatever you have typed and not sent is discarded, in e
  */
 export async function keepToken(token, maySwitch = async () => true) {
   localStorage.removeItem(SIGNING_UP);
-  const [old, next] = await Promise.all([storedToken(), token].map(ticketFor));
-  if (old && (old.member === next?.member || !(await maySwitch()))) return endSession(token);
-  if (old) await Promise.all([bidFarewell(old.farewell), forget()]);
-  localStorage.setItem(KEY, token);
+  for (;;) {
+    const stored = storedToken();
+    const [old, next] = await Promise.all([stored, token].map(ticketFor));
+    const staysOld = old && (old.member === next?.member || !(await maySwitch()));
+    // Another tab may have stored a session meanwhile, and would be signed out unasked.
+    if (stored !== storedToken()) continue;
+    if (staysOld) return endSession(token);
+    if (old) await Promise.all([bidFarewell(old.farewell), forget()]);
+    return localStorage.setItem(KEY, token);
+  }
 }
 
 /**

@@ -197,3 +197,54 @@ test("a phrase brings its account to another server of its group, once its membe
   await tab.sees("from my first server");
   assert.equal(await residents(), 2);
 });
+
+test("a tab that was signed out asks before it brings an account, and then brings it", async () => {
+  const { phrase } = await signUp(await invite(), "Fern");
+  const other = await behindProxy("shed");
+  await other.home.run("join", await invite());
+  await other.home.run("sign-up", "open", house.group);
+  const tab = await signIn(other.home);
+  await other.home.run("web", "--sign-out");
+  await tab.sees("Sign in to Hearth");
+  await tab.fill("Recovery phrase", phrase);
+  await tab.press("Use the phrase");
+  await tab.press("Bring it here");
+  await tab.page.locator("#side footer", { hasText: "Fern" }).waitFor();
+});
+
+test("a tab that was signed out asks before a phrase puts out another member", async () => {
+  const { tab, phrase } = await signUp(await invite(), "Ana");
+  await tab.page.locator("#sign-out, #leave").first().dispatchEvent("click");
+  await tab.page.locator("#confirm-yes").click();
+  await tab.fill("Recovery phrase", "some words of a phrase");
+  const olive = await beside(tab, (await home.run("web")).link);
+  await olive.press("Sign in");
+  await olive.box.waitFor();
+  const field = tab.page.locator("#phrase");
+  await eventually("the words are gone", async () => (await field.inputValue()) === "");
+
+  await tab.fill("Recovery phrase", phrase);
+  await tab.press("Use the phrase");
+  await tab.press("Switch");
+  await tab.page.locator("#side footer", { hasText: "Ana" }).waitFor({ state: "attached" });
+  await olive.sees("Sign in to Hearth");
+});
+
+test("two tabs that sign one member in at once are both signed in", async () => {
+  const home = await dev.addHome("nook");
+  const link = async () => (await home.run("web")).link;
+  const slow = await open(new URL(await link()).origin);
+  /** @type {import("playwright-core").Route} */
+  const held = await new Promise((hold) => {
+    const routed = slow.page.route("**/ticket", hold, { times: 1 });
+    routed.then(link).then((it) => slow.page.goto("about:blank").then(() => slow.page.goto(it)));
+  });
+  const quick = await beside(slow, await link());
+  await quick.page.locator("#main").waitFor();
+  const token = await quick.page.evaluate(() => localStorage.session);
+  await slow.page.waitForFunction((token) => localStorage.session === token, token);
+  await held.continue();
+  await slow.page.locator("#main").waitFor();
+  assert.equal(await slow.page.evaluate(() => localStorage.session), token);
+  assert.ok(await quick.page.locator("#main").isVisible());
+});

@@ -121,7 +121,7 @@ async function lurk(tab, origin) {
   await page.goto(origin);
   const seen = await page.evaluateHandle(async () => {
     const seen = /** @type {string[]} */ ([]);
-    addEventListener("storage", (event) => seen.push(`Bearer ${event.newValue}`));
+    addEventListener("storage", ({ newValue }) => newValue && seen.push(`Bearer ${newValue}`));
     new BroadcastChannel("seen").onmessage = ({ data }) => seen.push(data);
     await navigator.serviceWorker.register("/worker.js");
     await navigator.serviceWorker.ready;
