@@ -43,9 +43,11 @@ impl Link {
         self.groups.get(&group)?.seats.get(&member)?.awaits
     }
 
-    /// Whether this server is about to tell the host what it can, or is asking again after that.
-    pub(crate) fn is_answering_refusal(&mut self, pair: (GroupId, Did)) -> bool {
-        self.returns.is_busy(pair) || self.seat(pair.0, &pair.1).is_some_and(|it| !it.refused)
+    /// Whether a log that wants the root key's word for a member's device may yet get it from this server.
+    pub(crate) fn may_yet_vouch(&mut self, log: GroupId, member: Did) -> bool {
+        let logs = [log, self.group_around(log)];
+        !self.returns.wordless.contains(&member)
+            || logs.iter().any(|it| self.returns.is_busy((*it, member)))
     }
 
     /// Whether a group's seal withholds the body that entry `seq` pins. One that refuses readers withholds all.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use hearth_client::Applied;
-use hearth_core::{EditId, Effect, GroupId};
+use hearth_core::{Did, EditId, Effect, GroupId};
 use tokio::time::Instant;
 
 use super::Pair;
@@ -22,6 +22,8 @@ pub(crate) struct Returns {
     pub(crate) reopening: bool,
     pub(crate) pairs: HashMap<Pair, Return>,
     pub(crate) carried: Carried,
+    /// The members for whose device this server has looked for the root key's word in this epoch, and has none.
+    pub(crate) wordless: HashSet<Did>,
 }
 
 #[derive(Default)]
@@ -181,7 +183,7 @@ impl Returns {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Did, Entry, PublicKey, Standing};
+    use hearth_core::{Entry, PublicKey, Standing};
 
     use super::*;
 

@@ -26,6 +26,12 @@ impl Returner {
             }
             None => self.db.read(move |db| settings::vouch(db, author)).await?,
         };
+        let names_this_device = matches!(&word, Some(Action::Vouch { epoch, devices, .. })
+            if *epoch == of && devices.contains(&device.key.public()));
+        match names_this_device {
+            true => self.link.lock_in(epoch)?.returns.wordless.remove(&author),
+            false => self.link.lock_in(epoch)?.returns.wordless.insert(author),
+        };
         let Some(ref word @ Action::Vouch { ref devices, .. }) = word else {
             return Ok(true);
         };

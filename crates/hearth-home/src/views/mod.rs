@@ -274,11 +274,7 @@ fn why_unseen(link: &mut Link, log: GroupId, did: &Did) -> Error {
                  its owner and moderators are back, or the host's operator ends the seal"
             ));
         }
-        Some(Awaits::Vouch)
-            if [group, log]
-                .iter()
-                .any(|it| link.is_answering_refusal((*it, *did))) =>
-        {
+        Some(Awaits::Vouch) if link.may_yet_vouch(log, *did) => {
             return Error::Unavailable(format!(
                 "the group {group} wants your root key's word for this device, since its host lost \
                  data; try again in a moment"

@@ -3,7 +3,7 @@
 use hearth_core::{Did, PublicKey};
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, Ran, eventually};
+use crate::harness::{Cli, Dev, Fields, Ran, Tap, eventually};
 use crate::keeping::recovered;
 use crate::keys::add_device;
 
@@ -980,4 +980,34 @@ fn a_server_with_its_root_key_is_never_left_waiting_by_a_standing_or_power_that_
         saves(&["post", group, "general", "back again"]);
         assert_eq!(member.texts(group), ["back again"]);
     }
+}
+
+/// A server that cannot deliver its root key's word yet must not ask its member for that key.
+#[test]
+fn a_server_with_the_root_key_never_refuses_its_member_for_want_of_it() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.ok(&["group", "create", "Back room"]).text("group");
+    b.ok(&["join", &a.ok(&["invite", "create", group]).text("code")]);
+    dev.back_up_host();
+    dev.kill("home-b");
+    dev.lose_all_since_the_backup();
+    a.post(group, "after the seal");
+
+    // This line keeps the server from learning that its word is wanted, as a stale answer would.
+    let line = Tap::changing(dev.process("node-1").address.parse().unwrap(), |bytes| {
+        while let Some(at) = bytes.windows(8).position(|it| it == b"gvouched") {
+            bytes[at + 1] = b'w';
+        }
+    });
+    dev.run_against("home-b", line.address);
+    let mut waits = 0;
+    eventually("it has said again and again that it waits", || {
+        let read = b.run(&["read", group, "--json"]).json();
+        assert_ne!(read["error"], "forbidden", "{read}");
+        waits += usize::from(read.to_string().contains("root key's word"));
+        waits == 20
+    });
+    dev.go_online("home-b");
+    eventually("it reads", || b.texts(group) == ["after the seal"]);
 }
