@@ -136,6 +136,13 @@ pub(crate) fn folder_of(file: &Path) -> io::Result<std::path::PathBuf> {
     Ok(folder)
 }
 
+/// Where this user's programs keep what must outlast the loss of their own folders.
+pub fn state_folder() -> Option<std::path::PathBuf> {
+    let usual = || Some(std::env::home_dir()?.join(".local/state"));
+    let state = std::env::var_os("XDG_STATE_HOME").map(std::path::PathBuf::from);
+    Some((state.filter(|it| it.is_absolute()).or_else(usual))?.join("hearth"))
+}
+
 /// Every connection takes a descriptor, and the usual soft limit is about a thousand.
 pub fn raise_descriptor_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;

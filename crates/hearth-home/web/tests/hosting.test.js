@@ -48,7 +48,7 @@ async function whileHosting(story) {
 
 /** @param {string[]} words Those of `hearth cluster`. */
 function operate(...words) {
-  const env = { ...process.env, HEARTH_ORDERS: join(dev.dir, "orders") };
+  const env = { ...process.env, HEARTH_ORDERS: join(dev.dir, "orders"), XDG_STATE_HOME: join(dev.dir, "state") };
   return promisify(execFile)(HEARTH, ["cluster", ...words], { env });
 }
 

@@ -44,10 +44,8 @@ pub(super) fn folders(config: &Config, node: &Credentials) -> io::Result<Vec<Arc
 }
 
 fn apart_from(data: &Path, node: &Credentials) -> Option<PathBuf> {
-    let usual = || Some(std::env::home_dir()?.join(".local/state"));
-    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-    let name = format!("hearth/{}-{}", node.cluster(), node.id);
-    let folder = (state.filter(|it| it.is_absolute()).or_else(usual)).map(|it| it.join(name));
+    let name = format!("{}-{}", node.cluster(), node.id);
+    let folder = crate::files::state_folder().map(|it| it.join(name));
     let folder = folder.filter(|it| volume(it) != volume(data) && is_own(it) && make(it).is_ok());
     match &folder {
         Some(path) => tracing::info!(folder = %path.display(), "keeping a second last-run"),

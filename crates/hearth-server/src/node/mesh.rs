@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use hearth_client::{Patience, addresses_of, connect, count, first_to_answer};
 use hearth_core::backoff::Backoff;
-use hearth_core::cbor;
+use hearth_core::{PublicKey, cbor};
 use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -45,6 +45,8 @@ const JOIN: u8 = 3;
 const KNOCK: u8 = 4;
 /// In place of a lane: a removed node that has erased its secrets.
 const ERASED: u8 = 5;
+/// In place of a lane, in any version: a restore that asks which host this node is of.
+const WHOSE: u8 = 6;
 const KNOCK_PERIOD: Duration = Duration::from_secs(3);
 const MAX_KNOCK_BYTES: u64 = 16 << 10;
 /// The listener's last word in a handshake.
@@ -79,6 +81,17 @@ fn opening(version: u8, lane: u8, caller: NodeId) -> Vec<u8> {
 /// What a node that wants to join says first.
 pub(crate) fn join_opening(caller: NodeId) -> Vec<u8> {
     opening(VERSION, JOIN, caller)
+}
+
+/// The host that the node with this peer address says it is of.
+pub(crate) async fn host_at(name: &str) -> io::Result<PublicKey> {
+    let ask = |address| async move {
+        let (mut stream, mut host) = (connect(address, None).await?, PublicKey([0; 32]));
+        (stream.write_all(&opening(VERSION, WHOSE, NodeId(0)))).await?;
+        stream.read_exact(&mut host.0).await?;
+        Ok(host)
+    };
+    first_to_answer(addresses_of(name).await?.into_iter().map(ask)).await
 }
 
 /// Opens connections to other nodes.
@@ -333,6 +346,9 @@ impl Mesh {
 
     async fn answer(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
         let (greeting, lane, peer) = read_opening(&mut stream).await?;
+        if lane == WHOSE {
+            return stream.write_all(&self.node.host().0).await;
+        }
         crate::format::note_greeting(peer, greeting, GREETING);
         let lane = match lane {
             READS if greeting == GREETING => {

@@ -61,7 +61,7 @@ use hearth_replica::machine::{Applied, Checkpointed, Machine};
 use hearth_replica::{NodeId, ShardId};
 use hearth_store::disk::Disk;
 pub use link::Lane;
-pub(crate) use mesh::{Dialer, Newcomers, join_opening};
+pub(crate) use mesh::{Dialer, Newcomers, host_at, join_opening};
 use orders::Orders;
 pub(crate) use peers::Cork;
 pub use peers::{Message, Peers, Request, Unreachable};

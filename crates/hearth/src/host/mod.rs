@@ -16,6 +16,7 @@ mod acme;
 mod child;
 mod community;
 mod domain;
+mod founded;
 mod https;
 mod node;
 mod proxy;
@@ -133,6 +134,7 @@ impl HostArgs {
                 }
                 None => self.found(&folder, &node, &mut home, &mut server).await?,
             };
+            founded::note(&folder);
             let welcome = async {
                 certificates.until_shown().await;
                 let (folder, node) = (folder.clone(), node.clone());

@@ -14,11 +14,11 @@ use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::process::Command;
 
-use super::child;
 use super::domain::Domain;
+use super::{child, founded};
 
-/// The node is the one that founded its cluster.
-const NUMBER: u16 = 1;
+/// The number of the node that founds a cluster, after which the folder is named.
+const FIRST: u16 = 1;
 /// The node of a run that was killed takes a moment to let go of its port.
 const PORT_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -29,6 +29,8 @@ pub(super) struct Node {
     pub(super) domain: Domain,
     /// What its file says, or will say.
     config: Config,
+    /// One that has joined in the place of a lost one has a later number.
+    number: u16,
 }
 
 impl Node {
@@ -42,10 +44,13 @@ impl Node {
         let path = config_file(folder);
         ensure!(
             path.exists() || !was_founded,
-            "this folder had a node, and {} is gone; put it back, or restore the cluster from a \
-             backup and move its node-1 here",
+            "this folder had a node, and {} is gone; put it back. If it is lost, and the community has \
+             other nodes, join a new one to those there. Otherwise restore the cluster from a backup",
             path.display()
         );
+        if !path.exists() {
+            founded::ensure_first(folder)?;
+        }
         // A first run makes the owner before the node. Another owner could not even read the node's groups.
         ensure!(
             !path.exists() || was_founded || folder.join("home").exists(),
@@ -53,6 +58,7 @@ impl Node {
             folder.display()
         );
         let stored = path.exists().then(|| Config::load(&path)).transpose()?;
+        let number = stored.as_ref().map_or(Ok(FIRST), number_of)?;
         let mut config = stored.clone().unwrap_or_default();
         if let Some(given) = addresses {
             ensure!(
@@ -67,7 +73,7 @@ impl Node {
             (config.listen, config.admin_listen) = (given.client, given.admin);
             config.peer_listen = given.peer;
             let dial = given.dial.clone().unwrap_or_else(|| given.peer.to_string());
-            config.peers.insert(NUMBER, dial);
+            config.peers.insert(number, dial);
         }
         ensure!(
             config.listen.ip().is_loopback() && config.admin_listen.ip().is_loopback(),
@@ -101,6 +107,7 @@ impl Node {
             folder: folder.into(),
             domain: domain.clone(),
             config,
+            number,
         })
     }
 
@@ -127,7 +134,7 @@ impl Node {
         let mut addresses = [config.listen, config.peer_listen, config.admin_listen]
             .map(|it| it.to_string())
             .to_vec();
-        addresses.extend(config.peers.get(&NUMBER).cloned());
+        addresses.extend(config.peers.get(&FIRST).cloned());
         addresses.push(format!("url={}", self.url()));
         let mut init = child::command("cluster")?;
         init.args([
@@ -162,9 +169,9 @@ impl Node {
         let operator = operator.client()?;
         let cluster: Value = operator.get("/cluster")?;
         let mut nodes = cluster["nodes"].as_array().into_iter().flatten();
-        let listed = nodes.find(|it| it["node"] == NUMBER);
+        let listed = nodes.find(|it| it["node"] == self.number);
         if listed.context("the cluster does not list it")?["url"].is_null() || is_new {
-            let change = json!({"node": NUMBER, "url": self.url()});
+            let change = json!({"node": self.number, "url": self.url()});
             operator.post::<IgnoredAny>("/cluster/node", &change)?;
         }
         Ok(())
@@ -172,7 +179,13 @@ impl Node {
 }
 
 fn config_file(folder: &Path) -> PathBuf {
-    folder.join(format!("node-{NUMBER}/config.toml"))
+    folder.join(format!("node-{FIRST}/config.toml"))
+}
+
+fn number_of(config: &Config) -> Result<u16> {
+    let path = config.credentials.join("node.id");
+    let read = || anyhow::Ok(fs::read_to_string(&path)?.trim().parse()?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn save(config: &Config, path: &Path) -> Result<()> {

@@ -112,6 +112,14 @@ fn restore_from(dev: &mut Dev, backup: &Path) {
     run_restored(dev);
 }
 
+/// Whether a rehearsal can restore the folder, beside the running cluster.
+fn is_restorable(dev: &Dev) -> bool {
+    let mut trial = restoring(dev, &folder(dev), &dev.dir().join("authority/host.key"));
+    let is_restored = trial.arg("--trial").output().unwrap().status.success();
+    fs::remove_dir_all(dev.dir().join("restored")).ok();
+    is_restored
+}
+
 fn run_restored(dev: &mut Dev) {
     NODES.iter().for_each(|node| start_restored(dev, node));
     NODES.iter().for_each(|node| dev.until_ready(node));
@@ -324,7 +332,6 @@ fn whatever_is_done_to_its_files_while_it_runs_is_reported_and_mended() {
             fs::write(path, bytes).unwrap();
         },
     ];
-    let key = dev.dir().join("authority/host.key");
     for harm in harms {
         let small = fs::read_dir(folder(&dev)).unwrap().flatten();
         let small = small.map(|it| it.path()).filter(|it| it.is_file());
@@ -332,8 +339,7 @@ fn whatever_is_done_to_its_files_while_it_runs_is_reported_and_mended() {
         let is_draft = |path: &PathBuf| path.to_string_lossy().contains("unfinished-");
         (Vec::from_iter(paths.filter(|it| !is_draft(it))).iter()).for_each(|path| harm(path));
         until_caught_up(&dev, "node-1");
-        assert_eq!(restore(&dev, &folder(&dev), &key), "");
-        fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+        assert!(is_restorable(&dev));
     }
 
     // Nothing can be mended while a file stands in the place of a shard's folder.
@@ -393,15 +399,13 @@ fn its_index_and_orders_are_mended_at_its_start() {
         until_caught_up(&dev, "node-1");
     };
     follow();
-    let key = dev.dir().join("authority/host.key");
     for name in ["index", "orders.json"] {
         let mut bytes = fs::read(folder(&dev).join(name)).unwrap();
         bytes[30] ^= 4;
         fs::write(folder(&dev).join(name), bytes).unwrap();
-        assert_ne!(restore(&dev, &folder(&dev), &key), "");
+        assert!(!is_restorable(&dev));
         follow();
-        assert_eq!(restore(&dev, &folder(&dev), &key), "");
-        fs::remove_dir_all(dev.dir().join("restored")).unwrap();
+        assert!(is_restorable(&dev));
         let orders = fs::read_to_string(folder(&dev).join("orders.json"));
         assert!(orders.unwrap().contains(group));
     }

@@ -198,6 +198,7 @@ fn a_key_that_was_called_stolen_stays_void_in_a_restore_with_the_first_authority
         } else {
             let [backup, key, restored] =
                 ["backup", "authority/host.key", "restored"].map(|it| dev.dir().join(it));
+            NODES.iter().for_each(|node| dev.kill(node));
             let output = restoring(&dev, &backup, &key).arg(STOLEN).output();
             assert!(output.unwrap().status.success());
             let epoch = fs::read_to_string(restored.join("authority/first-epoch")).unwrap();
@@ -308,12 +309,13 @@ pub(crate) fn restore_with(dev: &mut Dev, flags: &[&str]) -> String {
         &dev.dir().join("backup"),
         &old.join("authority/host.key"),
     );
-    let output = command.args(flags).output().unwrap();
+    let mut output = command.args(flags).output().unwrap();
+    // That refusal comes after every question.
+    if String::from_utf8_lossy(&output.stderr).contains("node running") {
+        NODES.iter().for_each(|node| dev.kill(node));
+        output = command.output().unwrap();
+    }
     if output.status.success() {
-        NODES
-            .iter()
-            .filter(|_| !is_second)
-            .for_each(|node| dev.kill(node));
         NODES.iter().for_each(|node| start_restored(dev, node));
         NODES.iter().for_each(|node| dev.until_ready(node));
     }

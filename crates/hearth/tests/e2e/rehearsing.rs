@@ -77,8 +77,30 @@ fn neither_a_trials_backup_nor_its_authority_binds_a_real_restore() {
     };
     assert!(restore(&its_own, &[]).contains("the backup of a trial"));
     assert!(restore(&backup, &[]).contains("--was-trial"));
-    assert_eq!(restore(&backup, &[&word]), "");
+    // The trial's authority has the real orders only as they were when it was made.
+    assert!(restore(&backup, &[&word]).contains("--without-orders"));
+    assert_eq!(restore(&backup, &[&word, "--without-orders"]), "");
     NODES.iter().for_each(|node| start_restored(&mut dev, node));
     dev.until_ready("node-1");
     assert_eq!(status(&dev, "node-1")["suspended"], json!([real[..12]]));
+}
+
+#[test]
+fn a_command_that_names_a_trial_does_not_reach_the_cluster_that_variables_name() {
+    let mut dev = Dev::start();
+    let [spared, tried] = [(); 2].map(|()| dev.members().0.found_with(&[]));
+    dev.back_up_host();
+    rehearse(&mut dev, &tried);
+    let admin = format!("http://{}", dev.process("node-1").admin.as_ref().unwrap());
+    let token = dev.process("node-1").dir.join("credentials/admin.token");
+    let suspend = |node| {
+        let mut command = Cli::new(dev.dir()).command(&["cluster", "suspend", &spared]);
+        command.arg("--config").arg(dev.config(node));
+        command.env("HEARTH_ADMIN", &admin);
+        command.env("HEARTH_ADMIN_TOKEN_FILE", &token);
+        command.output().unwrap().status.success()
+    };
+    assert!(!suspend("spare"));
+    assert_eq!(status(&dev, "node-1")["suspended"], json!([]));
+    assert!(suspend("node-2"));
 }

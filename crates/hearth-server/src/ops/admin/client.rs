@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use ureq::tls::{Certificate, TlsConfig};
 
 use super::{access, new_tokens};
+use crate::ops::orders::is_authority_of;
 use crate::{Config, credentials};
 
 const CONNECT_WAIT: Duration = Duration::from_secs(5);
@@ -78,7 +79,12 @@ impl AdminArgs {
         let drawn = self.token_file.as_deref().map(new_tokens::noted);
         let mut drawn = drawn.iter().flatten().map(client);
         let taken = drawn.find(|it| it.download("/orders/book").is_ok());
-        Ok(taken.unwrap_or_else(|| client(&token)))
+        let client = taken.unwrap_or_else(|| client(&token));
+        // Otherwise the configuration gives the address or the token, and no other cluster takes the two together.
+        if let (Some(config), Some(_), Some(_)) = (&config, &self.admin, &self.token_file) {
+            client.ensure_of_cluster(config)?;
+        }
+        Ok(client)
     }
 }
 
@@ -111,6 +117,17 @@ impl AdminClient {
             view_token: access::view_token(token),
             authorization: format!("Bearer {token}"),
         }
+    }
+
+    /// Fails unless the node is of the same cluster as the one that `config` describes.
+    fn ensure_of_cluster(&self, config: &Config) -> Result<()> {
+        ensure!(
+            is_authority_of(self, &config.credentials)?,
+            "--config or HEARTH_CONFIG names a node of one cluster, and --admin or HEARTH_ADMIN names {}, \
+             which is of another; leave out or unset the one that you do not mean",
+            self.url
+        );
+        Ok(())
     }
 
     /// Shows this token from now on.

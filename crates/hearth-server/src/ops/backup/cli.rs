@@ -32,7 +32,13 @@ pub(crate) struct FollowArgs {
 impl FollowArgs {
     /// Follows until the process is ended, which is safe at any moment.
     pub(crate) fn run(self) -> Result<()> {
-        let nodes = self.nodes();
+        let mut nodes = self.nodes();
+        if !self.admin.is_empty() && self.token_file.is_some() && !self.config.is_empty() {
+            // The configuration only says which cluster is meant, and any one node can confirm that.
+            let confirmed = nodes.iter().map(|node| node.client().map(drop));
+            confirmed.reduce(Result::or).transpose()?;
+            nodes.iter_mut().for_each(|node| node.config = None);
+        }
         nodes.iter().try_for_each(|node| node.client().map(drop))?;
         // systemd copies a unit's credentials there as it starts the unit.
         let copies = std::env::var_os("CREDENTIALS_DIRECTORY");

@@ -19,6 +19,7 @@ mod records;
 mod restore;
 mod source;
 mod stamps;
+mod survivors;
 mod take;
 mod track;
 

@@ -66,17 +66,33 @@ impl Sites {
         self.0.len() == 1
     }
 
+    /// The addresses that mean the same place on this machine.
+    pub(super) fn in_reach(&self) -> impl Iterator<Item = &str> {
+        let here = this_machine();
+        self.0
+            .iter()
+            .filter_map(move |site| match site.split_once(MACHINE) {
+                Some((address, machine)) => (machine == here).then_some(address),
+                None => Some(site),
+            })
+    }
+
     /// A loopback address is another place on each machine, so it comes with this machine's name.
     pub(super) fn of<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
-        let machine = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let machine = this_machine();
         let site = |node: &NodeInfo| match node.address.parse::<SocketAddr>() {
             Ok(address) if address.ip().is_loopback() => {
-                format!("{address}{MACHINE}{}", machine.trim())
+                format!("{address}{MACHINE}{machine}")
             }
             _ => node.address.clone(),
         };
         Self(nodes.into_iter().map(site).collect())
     }
+}
+
+fn this_machine() -> String {
+    let name = std::fs::read_to_string("/proc/sys/kernel/hostname");
+    name.unwrap_or_default().trim().into()
 }
 
 #[test]

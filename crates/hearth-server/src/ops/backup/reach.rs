@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use hearth_core::PublicKey;
 use hearth_replica::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -12,11 +15,13 @@ use super::look::heads;
 use super::take::data_shards;
 use crate::files;
 use crate::node::Node;
+use crate::node::orders::book;
 use crate::ops::admin::AdminClient;
-use crate::ops::orders::{OrderArgs, make_room};
+use crate::ops::orders::trials::Origin;
+use crate::ops::orders::{OrderArgs, OwnRecord, make_room};
 
 /// The extension of the operator's note of the backups that they took.
-pub(super) const NOTE: &str = "backed-up";
+const NOTE: &str = "backed-up";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reach {
@@ -68,8 +73,12 @@ impl Reach {
             other.indexes.retain(|it| !self.has(other.epoch, *it));
         }
         further.retain(|it| !it.indexes.is_empty());
-        let last = self.clone();
-        let bytes = serde_json::to_vec(&Note { last, further })?;
+        let (last, place) = (self.clone(), Some(Place::of(path)?));
+        let bytes = serde_json::to_vec(&Note {
+            last,
+            further,
+            place,
+        })?;
         Ok(files::write_private(path, &bytes)?)
     }
 
@@ -86,14 +95,51 @@ impl Reach {
         if !path.exists() {
             return Ok(Vec::new());
         }
-        let Note { last, further } =
-            serde_json::from_slice(&fs::read(path)?).context("it is damaged; move it away")?;
+        let Note { last, further, .. } = Note::load(path)?;
         Ok(further.into_iter().chain([last]).collect())
     }
 
-    /// Whether the note at `path` was written for this backup, or for a later one.
-    pub(super) fn is_noted_at(&self, path: &Path) -> bool {
-        Self::noted_at(path).is_ok_and(|all| all.iter().any(|it| it.covers(self)))
+    /// Whether this backup, or a later one, was taken with `authority` in reach, and a record that was in use then is
+    /// still here: that folder, or the user's own. A safe copy has the same note, and lacks every later order.
+    pub(super) fn is_noted_in_use(
+        &self,
+        own: &OwnRecord,
+        host: PublicKey,
+        authority: &Path,
+    ) -> bool {
+        let covers = |path: &PathBuf| {
+            Self::noted_at(path).is_ok_and(|all| all.iter().any(|it| it.covers(self)))
+        };
+        let is_original = |path: &PathBuf| {
+            let place = Note::load(path).ok().and_then(|it| it.place);
+            place.is_some() && place == Place::of(path).ok()
+        };
+        let in_authority = authority.join(book::FILE).with_extension(NOTE);
+        let first_epoch = Origin::of_authority(authority).epoch;
+        let mut notes = own.paths(host, first_epoch, Some(authority)).into_iter();
+        covers(&in_authority)
+            && notes.any(|it| {
+                let note = it.with_extension(NOTE);
+                covers(&note) && is_original(&note)
+            })
+    }
+}
+
+/// What tells a folder from a copy of it, though not from an image of its disk.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Place {
+    inode: u64,
+    made: Option<SystemTime>,
+}
+
+impl Place {
+    /// That of the folder that has `file`.
+    fn of(file: &Path) -> std::io::Result<Self> {
+        let folder = fs::metadata(files::folder_of(file)?)?;
+        Ok(Self {
+            inode: folder.ino(),
+            made: folder.created().ok(),
+        })
     }
 }
 
@@ -105,6 +151,14 @@ struct Note {
     /// The shards in which earlier backups had come further.
     #[serde(default)]
     further: Vec<Reach>,
+    /// Where it was written. Releases up to 0.3.0 did not say.
+    place: Option<Place>,
+}
+
+impl Note {
+    fn load(path: &Path) -> Result<Self> {
+        serde_json::from_slice(&fs::read(path)?).context("it is damaged; move it away")
+    }
 }
 
 #[test]

@@ -20,7 +20,8 @@ use hearth_store::state::{Import, Store};
 
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
-use super::reach::{self, Reach};
+use super::reach::Reach;
+use super::survivors;
 use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::KeyFile;
 use crate::credentials::{FIRST_EPOCH, HostKey, succession, write_all};
@@ -150,10 +151,10 @@ pub(crate) fn restore(
         epoch: origin.epoch,
         indexes: Vec::from_iter(restored.indexes.clone()),
     };
-    // A backup that follows the cluster is such a record itself. A safe copy of the authority is not.
+    // A backup that follows the cluster is such a record itself.
     let has_record = recency.is_some()
-        || orders != backed_up_orders
-        || reach.is_noted_at(&old_authority.join(book::FILE).with_extension(reach::NOTE));
+        || reach.is_noted_in_use(record, host, &old_authority)
+        || (record.given_here(host)?.iter()).any(|it| backed_up_orders.lacks(it));
     ensure!(has_record || is_trial || earlier.without_orders, NO_ORDERS);
     let serials = [backed_up, noted, reached.serial];
     let serial = serials.into_iter().fold(orders.last_serial(), u32::max);
@@ -195,6 +196,7 @@ pub(crate) fn restore(
         orders.merge(ruled.map_err(anyhow::Error::msg)?);
         let in_use = orders.last_serial()..signing_key.warrant.serial;
         orders.merge([Given::on_lost_proofs(in_use, true)]);
+        survivors::ensure_none(host, &old_sites)?;
     }
     for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
         write_all(&holder, signing_key.share_file(node).into_iter().collect())?;

@@ -79,7 +79,12 @@ impl OwnRecord {
     }
 
     /// The files for the cluster of `host` that began in `first_epoch`, here and in `authority`.
-    fn paths(&self, host: PublicKey, first_epoch: u64, authority: Option<&Path>) -> Vec<PathBuf> {
+    pub(crate) fn paths(
+        &self,
+        host: PublicKey,
+        first_epoch: u64,
+        authority: Option<&Path>,
+    ) -> Vec<PathBuf> {
         let own = self.folder().map(|folder| match first_epoch {
             0 => folder.join(format!("{host}.json")),
             _ => folder.join(format!("{host}.{first_epoch}.json")),
@@ -123,6 +128,19 @@ impl OwnRecord {
         // A folder that this user cannot enter has none of their orders.
         for path in paths.iter().filter(|it| it.exists()) {
             all.merge(book::upgrade(path, host)?.iter());
+        }
+        Ok(all)
+    }
+
+    /// The orders in the user's own folder, for any of the host's clusters that is not known to be a trial.
+    pub(crate) fn given_here(&self, host: PublicKey) -> Result<OrderBook> {
+        let mut all = self.read(host, 0, None)?;
+        for path in self
+            .of_restored(host)
+            .values()
+            .filter(|it| !is_rehearsal(it))
+        {
+            all.merge(book::load(path, host)?.iter());
         }
         Ok(all)
     }

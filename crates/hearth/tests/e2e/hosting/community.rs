@@ -70,6 +70,7 @@ impl Community {
         command.args(["host", &self.origin(), "--name", GROUP, "--node", &node]);
         command.arg("--dir").arg(self.path("community"));
         command.args(&self.certificate);
+        command.env("XDG_STATE_HOME", self.path("state"));
         command
     }
 

@@ -14,7 +14,7 @@ impl Community {
         file
     }
 
-    fn lose(&mut self, folder: &str) {
+    pub(super) fn lose(&mut self, folder: &str) {
         self.stop();
         fs::remove_dir_all(self.path(folder)).unwrap();
     }

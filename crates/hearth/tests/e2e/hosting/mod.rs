@@ -3,15 +3,17 @@
 mod acme;
 mod community;
 mod losses;
+mod page;
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 
 use self::community::{Community, GROUP};
-use crate::harness::{Cli, Fields, HEARTH, eventually, is_ours};
+use crate::harness::{Cli, Fields, HEARTH, Visitor, eventually, is_ours};
 
 const NODE_PATH: &str = "/xrpc/example.hearth.describeServer";
 
@@ -30,6 +32,44 @@ impl Community {
         let outsider = self.own_server();
         outsider.ok(&["join", invite]);
         outsider
+    }
+
+    /// Adds two nodes, while `member` posts further `texts`.
+    fn grow(&mut self, authority: &Path, member: &Visitor, texts: &mut Vec<String>) {
+        for name in ["node-2", "node-3"] {
+            let token = self.operate(&["token", "--authority", authority.to_str().unwrap()]);
+            let [client, peer, admin] = [(); 3].map(|()| self.dev.reserve_port());
+            let node = format!(
+                "{client},{peer},{admin},url=wss://localhost:{}",
+                client.port()
+            );
+            let mut join = Command::new(HEARTH);
+            join.args([
+                "cluster",
+                "join",
+                "--token",
+                token.out.trim(),
+                "--node",
+                &node,
+            ]);
+            join.args(self.tls_options()).arg("--dir");
+            let joined = join.arg(self.path(name)).output().unwrap();
+            assert!(joined.status.success(), "{token:?} {joined:?}");
+            let config = self.path(name).join("config.toml");
+            let mut start = Command::new(HEARTH);
+            self.dev
+                .keep_running(name, start.args(["server", "--config"]).arg(config));
+        }
+        eventually("every shard is on all three", || {
+            texts.push(format!("meanwhile {}", texts.len()));
+            member.post(GROUP, texts.last().unwrap());
+            self.look("/cluster").is_some_and(|it| {
+                let shards = it.column("nodes", "shards");
+                it["atRest"] == true
+                    && shards.len() == 3
+                    && shards.iter().all(|n| *n == it["shards"])
+            })
+        });
     }
 
     /// The host's child that runs `subcommand`.
@@ -194,37 +234,7 @@ fn a_community_grows_to_three_nodes_and_then_outlasts_its_first() {
     let authority = community.path("authority-kept-apart");
     fs::rename(community.path("community/authority"), &authority).unwrap();
     community.start();
-    for name in ["node-2", "node-3"] {
-        let token = community.operate(&["token", "--authority", authority.to_str().unwrap()]);
-        let [client, peer, admin] = [(); 3].map(|()| community.dev.reserve_port());
-        let node = format!(
-            "{client},{peer},{admin},url=wss://localhost:{}",
-            client.port()
-        );
-        let mut join = Command::new(HEARTH);
-        join.args([
-            "cluster",
-            "join",
-            "--token",
-            token.out.trim(),
-            "--node",
-            &node,
-        ]);
-        join.args(community.tls_options()).arg("--dir");
-        let joined = join.arg(community.path(name)).output().unwrap();
-        assert!(joined.status.success(), "{token:?} {joined:?}");
-        let config = community.path(name).join("config.toml");
-        let mut start = Command::new(HEARTH);
-        (community.dev).keep_running(name, start.args(["server", "--config"]).arg(config));
-    }
-    eventually("every shard is on all three", || {
-        texts.push(format!("meanwhile {}", texts.len()));
-        newcomer.post(GROUP, texts.last().unwrap());
-        community.look("/cluster").is_some_and(|it| {
-            let shards = it.column("nodes", "shards");
-            it["atRest"] == true && shards.len() == 3 && shards.iter().all(|n| *n == it["shards"])
-        })
-    });
+    community.grow(&authority, &newcomer, &mut texts);
     assert_eq!(owner.texts(GROUP), texts);
     owner.ok(&["group", "create", "A second group"]);
     eventually("the outsider knows the other nodes", || {
