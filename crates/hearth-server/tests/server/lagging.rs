@@ -7,6 +7,7 @@ use hearth_core::wire::call::GetGroup;
 use hearth_core::wire::{Outcome, ProblemCode};
 use hearth_core::{Action, Did, Hash, PublicKey, Reason, Verdict, Wait};
 use hearth_replica::catalog::Order;
+use hearth_server::ops::cluster::make_token;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -193,6 +194,35 @@ async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged
     beyond.save(&revocation).await;
     beyond.save(&laptop.posts(group, 1)).await;
     beyond.act(&laptop, group, Action::Retract { post }).await;
+}
+
+#[tokio::test]
+async fn no_node_joins_while_most_may_be_going_on_across_a_split() {
+    let mut lines = Lines::start(5, |_| {}).await;
+    lines.found(&Member::new()).await;
+    let status = lines.cluster.admin(1, "/status").await;
+    let mut near = replicas(status["shards"].as_array().unwrap().last().unwrap());
+    near.truncate(2);
+    let authority = lines.cluster.folder.path().join("authority");
+    let token = make_token(&lines.cluster.admin_client(near[0]), &authority, 600).unwrap();
+    for far in (1..=5).filter(|it| !near.contains(it)) {
+        near.iter().for_each(|node| lines.cut(*node, far));
+    }
+    eventually("the far side is out of reach", async || {
+        let status = lines.cluster.admin(near[0], "/status").await;
+        (status["linked"] == json!([near[1]])).then_some(())
+    })
+    .await;
+    let refusal = lines.cluster.join(&token).await.unwrap_err();
+    assert!(refusal.contains("out of reach"), "{refusal}");
+
+    lines.mend();
+    eventually("the far side is back", async || {
+        let status = lines.cluster.admin(near[0], "/status").await;
+        (status["linked"].as_array()?.len() == 4).then_some(())
+    })
+    .await;
+    assert_eq!(lines.cluster.join(&token).await, Ok(6));
 }
 
 #[tokio::test]

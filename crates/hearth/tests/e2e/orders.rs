@@ -320,3 +320,30 @@ fn a_restore_asks_before_it_goes_on_with_no_record_of_the_later_orders() {
     (NODES.iter()).for_each(|node| start_restored(&mut scene.dev, node));
     scene.until_new_epoch(&orders);
 }
+
+#[test]
+fn a_purge_and_a_suspension_hold_for_what_returns_after_them() {
+    let mut dev = Dev::start();
+    let (owner, _) = dev.members();
+    let group = &owner.found_with(&[]);
+    dev.back_up_host();
+    let post = &owner.post(group, "contraband");
+    owner.post(group, "lawful");
+    let newer = &owner.found_with(&[]);
+    owner.post(newer, "contraband in a newer group");
+    dev.kill("home-a");
+    dev.lose_all_since_the_backup();
+
+    // The commands cannot tell these from mistyped ones.
+    for order in [&["purge", group, post][..], &["suspend", newer]] {
+        assert_eq!(dev.on_first_node(order).code, 1);
+    }
+    dev.restart("home-a");
+    let cold = dev.add_home("home-c");
+    eventually("only the lawful post is read", || {
+        cold.texts(group) == ["(unavailable)", "lawful"]
+    });
+    let suspended = status(&dev, "node-1").unwrap()["suspended"].take();
+    assert_eq!(suspended, json!([newer[..12]]));
+    assert!(!cold.run(&["read", newer]).out.contains("contraband"));
+}

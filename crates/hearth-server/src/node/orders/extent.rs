@@ -24,6 +24,9 @@ pub(crate) struct Extent {
     pub(super) unbound: BTreeSet<ShardId>,
     /// For how much longer an unreached node may give out bodies that the order bars.
     pub(super) wait_ms: u64,
+    /// Whether the host has no such post or group, and took the order only since it may have lost that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) lacks_subject: bool,
 }
 
 impl Extent {

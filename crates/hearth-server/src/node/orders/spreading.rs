@@ -144,15 +144,18 @@ pub(crate) async fn spread(node: &Node, order: Order, given: Vec<Given>) -> Exte
         unstored,
         unerased,
         wait_ms,
+        lacks_subject: false,
     }
 }
 
 /// Tells every node of devices whose revocations are saved, and says whether no group can go on without
-/// them. One could if the nodes that have not confirmed were a majority of all, or of the catalog's voters.
+/// them. One could if the nodes that have not confirmed were a majority of all, as they may know those, or of the
+/// catalog's voters.
 pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bool {
     let (mut answers, _) = tell_all(&node, Obey::Revoked(devices.clone())).await;
     let (all, peers) = (Vec::from_iter(node.all_known()), node.peers());
-    let sides = [all.clone(), node.voters_of(ShardId::CATALOG)];
+    let [present, earlier] = known_sets(&all).map(<[_]>::to_vec);
+    let sides = [present, earlier, node.voters_of(ShardId::CATALOG)];
     if is_held_on(&sides, &answers) {
         return true;
     }
@@ -181,6 +184,21 @@ pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bo
         sleep_until(Instant::now() + Node::LEASE + LEASE_MARGIN).await;
     }
     holds
+}
+
+/// What a node that is out of reach may take for all nodes, since it may not have heard of the newest.
+fn known_sets(all: &[NodeId]) -> [&[NodeId]; 2] {
+    [all, all.split_last().map_or(all, |(_, older)| older)]
+}
+
+/// Whether the nodes that are out of reach could go on by themselves. No node may join then, since it would count
+/// towards a half that they know nothing of. One that has never started serves nobody.
+pub(crate) async fn may_be_split(node: &Node) -> bool {
+    let (all, catalog) = (Vec::from_iter(node.all_known()), node.catalog());
+    let heard = node.peers().sound_out(all.clone()).await;
+    let is_away =
+        |it: &&NodeId| **it != node.id() && !heard.contains(it) && catalog.folder(**it).is_some();
+    (known_sets(&all).iter()).any(|nodes| 2 * nodes.iter().filter(is_away).count() > nodes.len())
 }
 
 /// Whether at least half of each side has confirmed.
@@ -228,6 +246,20 @@ async fn ask_soon<R: Request>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_newcomer_makes_no_half_against_a_majority_that_has_not_heard_of_it() {
+        let all = Vec::from_iter((1..=6).map(NodeId));
+        let is_held = |nodes: [u16; 3]| {
+            let stored = || Obeying {
+                is_stored: true,
+                ..Obeying::default()
+            };
+            let answers = nodes.map(|it| (NodeId(it), stored()));
+            is_held_on(&known_sets(&all).map(<[_]>::to_vec), &answers.into())
+        };
+        assert_eq!([[1, 2, 6], [1, 2, 5]].map(is_held), [false, true]);
+    }
 
     #[test]
     fn a_revocation_is_not_acknowledged_on_the_word_of_a_node_that_could_not_store_it() {

@@ -96,22 +96,31 @@ pub(super) async fn remind(
 }
 
 pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json<Extent>, Failure> {
-    let mut order = xrpc::input(body).await?;
+    let (mut order, mut lacks_post) = (xrpc::input(body).await?, false);
     if let Order::Purge(group, post) = order
         && !admin.node.catalog().orders().has(order)
     {
-        let advice = "that group has no such post, so nothing was purged; check both";
-        let log = admin.bodies.log_with(group, post).await;
-        order = Order::Purge(
-            log.ok_or_else(|| ProblemCode::NotFound.because(advice))?,
-            post,
-        );
+        match admin.bodies.log_with(group, post).await {
+            Some(log) => order = Order::Purge(log, post),
+            None if may_return(&admin.node.catalog(), order) => lacks_post = true,
+            None => {
+                let advice = "that group has no such post, so nothing was purged; check both";
+                return Err(ProblemCode::NotFound.because(advice).into());
+            }
+        }
     }
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
-    let extent = orders::spread(&admin.node, order, ordered.map_err(|_| no_majority())??).await;
+    let mut extent = orders::spread(&admin.node, order, ordered.map_err(|_| no_majority())??).await;
+    let lacks_group = (order.group()).is_some_and(|it| admin.node.shard_of(&it).is_none());
+    extent.lacks_subject = lacks_post || lacks_group && may_return(&admin.node.catalog(), order);
     admin.backup_lag.until_orders_are_stored(&admin.node).await;
     tracing::info!(?order, "the operator gave an order");
     Ok(Json(extent))
+}
+
+/// Whether `order` bars something that the host may have lost, and that its members would then bring back.
+fn may_return(catalog: &Catalog, order: Order) -> bool {
+    catalog.epoch() > 1 && matches!(order, Order::Purge(..) | Order::Suspend(_))
 }
 
 /// A copy of the catalog that lags may still list a node that was removed.
@@ -191,7 +200,7 @@ async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
     confirmed.map_err(|_| no_majority())?;
     let catalog = node.catalog();
     let is_known = |it| catalog.shard_of(&it).is_some() || catalog.orders().suspended.contains(&it);
-    if !order.group().is_none_or(is_known) {
+    if !order.group().is_none_or(is_known) && !may_return(&catalog, order) {
         return Err(ProblemCode::NotFound.because("the cluster has no such group"));
     }
     if matches!(order, Order::ReplaceKey(it) if it > node.signing_key().warrant().serial) {

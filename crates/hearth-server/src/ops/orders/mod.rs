@@ -325,6 +325,11 @@ impl OrderArgs {
         let book = exchange(client, host, &OrderBook::default())?;
         let written = (self.own).write(host, first_epoch, authority.as_deref(), &book)?;
         extent.until_in_force()?;
+        ensure!(
+            !extent.lacks_subject,
+            "the host has no such post or group now, so check what you named. If it was lost and returns, \
+             the order holds for it, and is written down in {written}"
+        );
         println!("{done}");
         if let Some(exceptions) = extent.exceptions() {
             println!(
