@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hearth_core::Seq;
 use hearth_core::wire::Follow;
 use hearth_core::wire::call::GetGroup;
+use hearth_core::{Action, RoleSpec, Seq, Within};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
@@ -226,4 +226,38 @@ async fn a_node_that_was_down_at_a_purge_confirms_no_reply_with_that_text() {
         until_copies(&cluster, TEXT, 0).await;
         cluster.ready().await;
     }
+}
+
+#[tokio::test]
+async fn a_purge_that_could_not_find_its_log_ends_a_private_channels_feed() {
+    let (cluster, mut client, owner, group) = setting().await;
+    let (name, rank, permissions) = ("staff".to_owned(), 1, Vec::new());
+    let spec = RoleSpec {
+        name: name.clone(),
+        rank,
+        permissions,
+    };
+    let (role, _) = client.act(&owner, group, Action::CreateRole { spec }).await;
+    let creation = Action::CreatePrivateChannel { name, role };
+    let (channel, _) = client.act(&owner, group, creation).await;
+    let id = Within {
+        group: group.id,
+        channel,
+    }
+    .log();
+    let log = Group { id, channel };
+    let relay = cluster.relay(&[cluster.address(1)]);
+    let mut reader = Reader::as_member(relay.address(), after(log, 0), &owner).await;
+    let (post, seq) = client.post(&owner, log, TEXT).await;
+    reader.reach(seq).await;
+
+    // This is the order that a node gives when no replica answers in time.
+    let other = client.found(&Member::new()).await;
+    give(&cluster, Order::Suspend(other.id)).unwrap();
+    let mut book: Value = cluster.admin_client(1).get("/orders/book").unwrap();
+    book["orders"][0]["order"] = serde_json::to_value(Order::Purge(group.id, post)).unwrap();
+    book["digest"] = Value::Null;
+    (cluster.admin_client(1).post::<Value>("/orders/book", &book)).unwrap();
+    let ended = tokio::time::timeout(crate::support::DEADLINE, reader.end()).await;
+    ended.expect("the frames that hold the body are given up");
 }

@@ -26,7 +26,10 @@ pub(super) fn ensure_none(host: PublicKey, old: &Sites) -> Result<()> {
     let running = runtime.block_on(join_all(old.in_reach().map(answers)));
     // A name's lookup may outlast the patience.
     runtime.shutdown_background();
-    match &Vec::from_iter(running.into_iter().flatten()).join(", ")[..] {
+    match Vec::from_iter(running.into_iter().flatten())
+        .join(", ")
+        .as_str()
+    {
         "" => Ok(()),
         running => bail!(
             "this host still has a node running at {running}, which may have more than the backup. If most \
