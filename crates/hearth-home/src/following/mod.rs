@@ -7,6 +7,7 @@ mod acting;
 mod attention;
 mod door;
 mod erasing;
+mod logs;
 mod private;
 mod seals;
 mod witnessing;
@@ -17,6 +18,7 @@ use hearth_core::wire::Problem;
 use hearth_core::{Did, GroupId, Place, Seq, Standing};
 
 pub(crate) use self::acting::owner_of;
+pub(crate) use self::logs::Logs;
 pub(crate) use self::seals::ReadersKnown;
 use crate::link::{Followed, News};
 use crate::link::{Link, Note};

@@ -19,13 +19,6 @@ impl Link {
         named.or_else(found).unwrap_or(log)
     }
 
-    /// The logs of a group's private channels that a member has to do with, whether or not they are still in them.
-    pub(crate) fn private_logs(&self, group: GroupId, member: &Did) -> Vec<GroupId> {
-        let is_theirs =
-            |log: &GroupId| *log != group && group.contains_log(log) && self.follows(*log, member);
-        self.groups.keys().copied().filter(is_theirs).collect()
-    }
-
     /// Notes that the member with this number, or else anyone, may have been let into a group's private channels.
     pub(crate) fn review_channels(&mut self, group: GroupId, whom: Option<MemberNo>) {
         let core = self.connection.peek().view(group).and_then(View::core);

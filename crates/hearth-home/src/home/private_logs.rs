@@ -218,3 +218,26 @@ async fn a_removed_account_stays_until_the_retraction_of_its_report_has_a_verdic
     let remove = move |db: &_| removals::begin(db, &did).and_then(|_| removals::finish(db));
     assert_eq!(it.home.db.write(remove).await, Ok(Vec::new()));
 }
+
+#[tokio::test]
+async fn a_post_that_the_host_cannot_be_asked_about_is_not_said_to_be_absent() {
+    let it = Founder::new().await;
+    let (owner, post) = (eve(), EditId([1; 28]));
+    let uri = PostUri { owner, post };
+    for named in [None, Some(it.group)] {
+        let log = it.home.views.log_with(&it.member, named, uri).await;
+        assert!(matches!(log, Err(Error::Unavailable(_))), "{log:?}");
+    }
+    let found = it.home.views.find_post(&it.member, it.group, post).await;
+    assert_eq!(found, crate::views::Sought::Unknown);
+}
+
+#[tokio::test]
+async fn retracting_everywhere_fails_if_neither_this_server_nor_the_host_names_a_group() {
+    let folder = tempfile::tempdir().unwrap();
+    let home = Home::unconnected(folder.path()).await;
+    let member = home.members.member(None).await.unwrap();
+    let everywhere = crate::api::RetractAll { group: None };
+    let outcome = home.owning.retract_all(&member, everywhere).await;
+    assert!(matches!(outcome, Err(Error::Unavailable(_))));
+}

@@ -31,17 +31,18 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 const RETRACTED_AT_ONCE: usize = 500;
 
 impl Owning {
-    /// The logs of a group's private channels in which a member may have posts, made here or on another device.
-    fn private_logs_of(&self, member: &Member, group: GroupId) -> Vec<GroupId> {
-        let mut link = self.link.lock();
-        let mut logs = BTreeSet::from_iter(link.private_logs(group, &member.did));
-        let core = link.view_for(group, &member.did).and_then(|it| it.core());
-        logs.extend(
-            core.into_iter()
-                .flat_map(|it| it.private_logs(group))
-                .map(|it| it.0.log()),
-        );
-        Vec::from_iter(logs)
+    /// The logs of one group or of all, as the host lists them, and whether there can be no other.
+    async fn logs_to_search(
+        &self,
+        member: &Member,
+        named: Option<GroupId>,
+    ) -> (BTreeSet<GroupId>, bool) {
+        if let Some(group) = named {
+            let logs = self.views.logs(member, group).await;
+            return (logs.all().collect(), logs.is_whole);
+        }
+        let listing = self.views.listed_logs(member, usize::MAX).await;
+        (listing.logs, listing.is_whole && !listing.has_given_up)
     }
 
     pub(crate) async fn retract_all(
@@ -51,29 +52,18 @@ impl Owning {
     ) -> Result<Retracting, Error> {
         let (did, this) = (member.did, member.device.key.public());
         let memberships = self.link.lock().memberships(&did);
-        let groups = match &request.group {
-            Some(name) => {
-                let group = self.views.group_to_change(member, name).await?;
-                [vec![group], self.private_logs_of(member, group)].concat()
-            }
-            None if memberships.is_empty() => {
-                return Err(Error::NotFound(
-                    "this server knows none of your groups; name each by its id".into(),
-                ));
-            }
-            None => {
-                let mut all = BTreeSet::from_iter(memberships.iter().map(|it| it.group));
-                for it in &memberships {
-                    all.extend(self.private_logs_of(member, it.group));
-                }
-                Vec::from_iter(all)
-            }
+        let named = match &request.group {
+            Some(name) => Some(self.views.group_to_change(member, name).await?),
+            None => None,
+        };
+        let known = match named {
+            Some(group) => self.link.lock().known_logs(group, &did).all().collect(),
+            None => self.views.known_logs(member),
         };
         // A group that was only looked at, or whose founding is still queued, need not know them.
-        let must_know = |group: &GroupId| {
+        let must_know = |log: GroupId| {
             let mut joined = memberships.iter().filter(|it| it.standing.is_some());
-            request.group.is_some() && groups.first() == Some(group)
-                || joined.any(|it| it.group == *group)
+            named == Some(log) || joined.any(|it| it.group == log)
         };
         self.driver.save(false).await?;
         let marks = self.db.read(move |db| {
@@ -84,30 +74,44 @@ impl Owning {
             Ok((epoch, marks))
         });
         let (epoch, marks) = marks.await?;
-        let untraced = || {
-            let begun = |group| Traces::after(marks.get(&group).copied().unwrap_or(0));
-            groups
-                .iter()
-                .map(|&group| (group, begun(group)))
-                .collect::<Vec<_>>()
-        };
-        let (mut found, mut edits) = (untraced(), Vec::new());
-        let (mut unsearched, mut refused) = (groups.clone(), Vec::new());
+        let untraced = |log| (log, Traces::after(marks.get(&log).copied().unwrap_or(0)));
+        let (mut found, mut edits) = (
+            Vec::from_iter(known.iter().copied().map(untraced)),
+            Vec::new(),
+        );
+        let (mut searched, mut refused, mut is_whole) = (HashSet::new(), Vec::new(), false);
         {
             let mut search = pin!(self.link.unless_silent(SEARCH_PATIENCE, async {
-                for (group, traces) in &mut found {
-                    let searched = self.search_posts(member, *group, traces).await;
-                    match searched.map_err(|problem| problem.error) {
-                        Err(ProblemCode::NotFound) if must_know(group) => refused.push(*group),
-                        Ok(()) | Err(ProblemCode::NotFound) => unsearched.retain(|it| it != group),
+                let listed;
+                (listed, is_whole) = self.logs_to_search(member, named).await;
+                found.extend(listed.difference(&known).copied().map(untraced));
+                for (log, traces) in &mut found {
+                    let outcome = self.search_posts(member, *log, traces).await;
+                    match outcome.map_err(|problem| problem.error) {
+                        Err(ProblemCode::NotFound) if must_know(*log) => refused.push(*log),
+                        Ok(()) | Err(ProblemCode::NotFound) => _ = searched.insert(*log),
                         Err(_) => {}
                     }
                 }
             }));
             if timeout(HEAD_START, &mut search).await.is_err() {
-                let (known, _) = tokio::join!(self.retract_found(member, untraced()), search);
-                edits = known?;
+                let here = known.iter().copied().map(untraced).collect();
+                let (here, _) = tokio::join!(self.retract_found(member, here), search);
+                edits = here?;
             }
+        }
+        let mut unsearched = Vec::from_iter(found.iter().map(|it| it.0));
+        if unsearched.is_empty() {
+            return Err(match is_whole {
+                true => Error::NotFound(
+                    "the host knows you in no group, or this device is revoked".into(),
+                ),
+                false => Error::Unavailable(
+                    "this server knows none of your groups, and the host cannot list them now; try \
+                     again, or name each by its id"
+                        .into(),
+                ),
+            });
         }
         let marks: Vec<_> = found
             .iter()
@@ -124,8 +128,13 @@ impl Owning {
             }
             Ok(same)
         });
-        if !marked.await? {
-            unsearched = groups;
+        if marked.await? {
+            unsearched.retain(|it| !searched.contains(it));
+        }
+        // Without the host's whole list, no search has reached its end.
+        if !is_whole && unsearched.is_empty() {
+            unsearched.extend(searched);
+            unsearched.sort_unstable();
         }
         Ok(Retracting {
             edits,

@@ -8,13 +8,12 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::wire::call::ListGroups;
 use hearth_core::{Device, Did, GroupId, PublicKey, Signature, Standing};
 
 use super::Owning;
 use crate::Error;
 use crate::accepting::{Owed, reached};
-use crate::api::{FindGroups, Outbox, RevokeDevice};
+use crate::api::{Outbox, RevokeDevice};
 use crate::members::Member;
 use crate::store::edits::Fate;
 use crate::store::groups::Membership;
@@ -80,21 +79,8 @@ impl Owning {
         member: &Member,
         enough: usize,
     ) -> Option<Vec<GroupId>> {
-        self.link.lock().trouble().is_none().then_some(())?;
-        let mut own = ListGroups {
-            own: true,
-            ..ListGroups::default()
-        };
-        let (mut groups, mut is_partial) = (Vec::new(), false);
-        loop {
-            let found = self.views.find_groups(member, FindGroups(own.clone()));
-            let found = found.await.ok()?;
-            groups.extend(found.groups.iter().map(|it| it.group));
-            (own.cursor, is_partial) = (found.cursor, is_partial || found.stale);
-            if own.cursor.is_none() || groups.len() >= enough {
-                return (!is_partial || groups.len() >= enough).then_some(groups);
-            }
-        }
+        let listing = self.views.listed_logs(member, enough).await;
+        (listing.is_whole || listing.logs.len() >= enough).then(|| Vec::from_iter(listing.logs))
     }
 
     /// Spreads revocations for ever, however this server comes to learn of one, or of a group.

@@ -8,6 +8,7 @@ use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{BodyRef, GetParts, Part};
 use hearth_core::{Attachment, Blob, Cid, GroupId, PageKey, PostAt, PostUri, Record};
 
+use super::Sought;
 use super::Views;
 use super::{CONFIRM_PATIENCE, Visit};
 use crate::Error;
@@ -43,13 +44,7 @@ impl Views {
             post: uri,
             file,
         } = request;
-        let group = match group {
-            Some(name) => {
-                let named = self.group_named(member, &name).await?;
-                self.log_with(member, named, uri).await?
-            }
-            None => self.group_of(member, uri).await?,
-        };
+        let group = self.log_named(member, group, uri).await?;
         let own = |file, stale| {
             let as_of = AsOf {
                 stale,
@@ -126,13 +121,13 @@ impl Views {
             seen => seen?,
         };
         let at = match self.place_of(visit, uri.post).await {
-            Some(at) => at,
-            None if visit.confirmed => {
+            Sought::Found(at) => at,
+            Sought::Absent => {
                 return Err(Error::NotFound(format!(
                     "the post {uri} is not in this group, or not saved yet"
                 )));
             }
-            None => {
+            Sought::Unknown => {
                 return Ok(Err(Error::Unavailable(format!(
                     "the post {uri} is not among those that this server holds, and the host does \
                      not answer; try again when `hearth status` says connected"

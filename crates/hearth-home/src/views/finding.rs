@@ -45,7 +45,7 @@ impl Views {
     }
 
     /// Waits as long as any read does, since the client may only be on its way to another node.
-    async fn await_connection(&self) {
+    pub(super) async fn await_connection(&self) {
         let offline_for = {
             let mut link = self.link.lock();
             link.hurry();

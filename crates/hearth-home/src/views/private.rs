@@ -77,7 +77,11 @@ impl Views {
     }
 
     /// Visits each private channel that a member is in and does not see yet. Gives their number, if that was asked.
-    async fn open_channels(&self, group: GroupId, did: Did) -> Result<Option<MemberNo>, Error> {
+    pub(crate) async fn open_channels(
+        &self,
+        group: GroupId,
+        did: Did,
+    ) -> Result<Option<MemberNo>, Error> {
         let (owner, mut unseen) = {
             let mut link = self.link.lock();
             let is_out = link

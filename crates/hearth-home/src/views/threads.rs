@@ -8,7 +8,7 @@ use hearth_core::{PageKey, PostAt, PostUri, limits};
 
 use super::posts::READ_BYTES;
 use super::whole::Needs;
-use super::{CONFIRM_PATIENCE, Views, Visit};
+use super::{CONFIRM_PATIENCE, Sought, Views, Visit};
 use crate::Error;
 use crate::api::{AsOf, GetPost, GetThread, OnePost, PlacedPost, Thread};
 use crate::members::Member;
@@ -26,35 +26,42 @@ impl Views {
         visit: Visit<'_>,
         places: &[PostAt],
     ) -> Result<(AsOf, Vec<Option<PlacedPost>>), Error> {
+        let taken = self.posts_by(visit, |_| (places.to_vec(), ())).await;
+        taken.map(|(as_of, posts, ())| (as_of, posts))
+    }
+
+    /// The same for the posts that `choose` finds in the very look that gives the answer its number, with what else it says.
+    async fn posts_by<T>(
+        &self,
+        visit: Visit<'_>,
+        choose: impl Fn(&mut Needs) -> (Vec<PostAt>, T),
+    ) -> Result<(AsOf, Vec<Option<PlacedPost>>, T), Error> {
         let read = |needs: &mut Needs| {
-            let core = needs.core();
+            let (core, (places, said)) = (needs.core(), choose(needs));
             let fitting = places.iter().take_while(|&&at| needs.post(at));
             let channel =
                 |at: &PostAt| Some(core.channels.get(usize::from(at.channel))?.name.clone());
-            Vec::from_iter(fitting.map(|at| (*at, channel(at))))
+            (Vec::from_iter(fitting.map(|at| (*at, channel(at)))), said)
         };
         let mut taken = self.take_whole(visit, READ_BYTES, read).await?;
-        let held = Vec::from_iter(taken.answer.iter().map(|(at, _)| taken.posts.remove(at)));
+        let (places, said) = taken.answer;
+        let held = Vec::from_iter(places.iter().map(|(at, _)| taken.posts.remove(at)));
         let posts = self.filled(
             visit.group,
             held.iter().flatten().cloned().collect(),
             &taken.names,
         );
         let mut posts = posts.await?.into_iter();
-        let placed = taken
-            .answer
-            .into_iter()
-            .zip(held)
-            .map(|((_, channel), held)| {
-                let post = held.and_then(|_| posts.next())?;
-                Some(PlacedPost {
-                    channel: channel?,
-                    post,
-                })
-            });
+        let placed = places.into_iter().zip(held).map(|((_, channel), held)| {
+            let post = held.and_then(|_| posts.next())?;
+            Some(PlacedPost {
+                channel: channel?,
+                post,
+            })
+        });
         let placed = placed.collect();
         self.driver.save_view(visit.group).await;
-        Ok((taken.as_of, placed))
+        Ok((taken.as_of, placed, said))
     }
 
     pub(crate) async fn one_post(
@@ -75,12 +82,18 @@ impl Views {
     ) -> Result<Thread, Error> {
         let (visit, root) = self.locate(member, request.post, request.group).await?;
         let limit = (request.limit as usize).clamp(1, limits::CALL_ITEMS);
-        let (replies, is_whole) = self.replies(visit, root, request.after, limit + 1).await?;
-        let indexes = [root.index]
-            .into_iter()
-            .chain(replies.iter().copied().take(limit));
-        let places = Vec::from_iter(indexes.map(|index| PostAt { index, ..root }));
-        let (mut as_of, posts) = self.posts_at(visit, &places).await?;
+        let search = Search::new(root, request.after, limit + 1);
+        let (search, was_whole) = self.replies(visit, search).await?;
+        // Replies may have come since those looks, and the answer has the number of this one.
+        let choose = |needs: &mut Needs| {
+            let mut search = search.clone();
+            let is_whole = was_whole && search.finish(needs);
+            let replies = search.found.iter().copied().take(limit);
+            let places = [root.index].into_iter().chain(replies);
+            let places = places.map(|index| PostAt { index, ..root }).collect();
+            (places, (search.found.len(), is_whole))
+        };
+        let (mut as_of, posts, (found, is_whole)) = self.posts_by(visit, choose).await?;
         as_of.stale |= !is_whole;
         let mut posts = posts.into_iter();
         let post = named(request.post, posts.next().flatten())?;
@@ -88,7 +101,7 @@ impl Views {
         let after = shown
             .last()
             .map(|it| it.index)
-            .filter(|_| shown.len() < replies.len());
+            .filter(|_| shown.len() < found);
         Ok(Thread {
             as_of,
             post,
@@ -103,65 +116,92 @@ impl Views {
         uri: PostUri,
         group: Option<String>,
     ) -> Result<(Visit<'a>, PostAt), Error> {
-        let group = match group {
-            Some(group) => {
-                let named = self.group_named(member, &group).await?;
-                self.log_with(member, named, uri).await?
-            }
-            None => self.group_of(member, uri).await?,
-        };
+        let group = self.log_named(member, group, uri).await?;
         let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
         visit.view(&mut self.link.lock())?;
         match self.place_of(visit, uri.post).await {
-            Some(at) => Ok((visit, at)),
-            None if visit.confirmed => Err(no_such_post(uri)),
-            None => Err(unfetched(uri)),
+            Sought::Found(at) => Ok((visit, at)),
+            Sought::Absent => Err(no_such_post(uri)),
+            Sought::Unknown => Err(unfetched(uri)),
         }
     }
 
-    /// The indexes of the first `count` replies under `root` that are above `after`, and whether none may be lacking.
-    async fn replies(
-        &self,
-        visit: Visit<'_>,
-        root: PostAt,
-        after: Option<u32>,
-        count: usize,
-    ) -> Result<(Vec<u32>, bool), Error> {
-        let (mut family, mut found, mut unfound) = (HashSet::new(), Vec::new(), 1_u32);
-        let mut start = root.index;
-        loop {
-            let read = |needs: &mut Needs| {
-                kin(
-                    needs,
-                    PostAt {
-                        index: start,
-                        ..root
-                    },
-                )
+    /// Goes through the posts that the channel had at the first look, and says whether no reply among them may be lacking.
+    async fn replies(&self, visit: Visit<'_>, mut search: Search) -> Result<(Search, bool), Error> {
+        let (mut unfound, mut first_count) = (1_u32, None);
+        while unfound > 0 && !search.is_full() {
+            let read = |needs: &mut Needs| kin(needs, search.next);
+            let Some((posts, count)) = self.take_whole(visit, 0, read).await?.answer else {
+                return Ok((search, false));
             };
-            let Some(posts) = self.take_whole(visit, 0, read).await?.answer else {
-                return Ok((found, false));
-            };
+            first_count.get_or_insert(count);
             if posts.is_empty() {
-                return Ok((found, true));
+                break;
             }
-            for (index, parent, replies) in posts {
-                start = index + 1;
-                if index == root.index || parent.is_some_and(|it| family.contains(&it)) {
-                    family.insert(index);
+            for post @ (.., replies) in posts {
+                if search.take(post) {
                     unfound = unfound.saturating_sub(1).saturating_add(replies);
-                    found.extend((index != root.index && Some(index) > after).then_some(index));
-                    if unfound == 0 || found.len() == count {
-                        return Ok((found, true));
-                    }
                 }
             }
         }
+        search.next.index = search.next.index.max(first_count.unwrap_or(0));
+        Ok((search, true))
     }
 }
 
-/// The next posts from `start` on, as far as their pages are held. It is `None` if the first one's are not.
-fn kin(needs: &mut Needs, start: PostAt) -> Option<Vec<Kin>> {
+/// A search for the first `count` replies under `root` that are above `after`.
+#[derive(Clone)]
+struct Search {
+    root: u32,
+    after: Option<u32>,
+    count: usize,
+    /// The first post that has yet to be looked at.
+    next: PostAt,
+    family: HashSet<u32>,
+    found: Vec<u32>,
+}
+
+impl Search {
+    fn new(root: PostAt, after: Option<u32>, count: usize) -> Self {
+        Self {
+            root: root.index,
+            after,
+            count,
+            next: root,
+            family: HashSet::new(),
+            found: Vec::new(),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.found.len() >= self.count
+    }
+
+    /// Looks at the next post, and says whether it is in the thread.
+    fn take(&mut self, (index, parent, _): Kin) -> bool {
+        self.next.index = index + 1;
+        let is_reply = parent.is_some_and(|it| self.family.contains(&it));
+        if is_reply && Some(index) > self.after && !self.is_full() {
+            self.found.push(index);
+        }
+        (is_reply || index == self.root) && self.family.insert(index)
+    }
+
+    /// Looks at the channel's last posts, and says whether that was all that could matter.
+    fn finish(&mut self, needs: &mut Needs) -> bool {
+        if self.is_full() {
+            return true;
+        }
+        let Some((posts, count)) = kin(needs, self.next) else {
+            return false;
+        };
+        posts.into_iter().for_each(|it| _ = self.take(it));
+        self.is_full() || self.next.index >= count
+    }
+}
+
+/// The next posts from `start` on, as far as their pages are held, and how many the channel has. It is `None` if the first one's are not.
+fn kin(needs: &mut Needs, start: PostAt) -> Option<(Vec<Kin>, u32)> {
     let count = needs.page(PageKey::Count(start.channel))?.count()?;
     let indexes = start.index..count.min(start.index.saturating_add(STEP_POSTS));
     let posts = Vec::from_iter(indexes.map(|index| {
@@ -177,7 +217,7 @@ fn kin(needs: &mut Needs, start: PostAt) -> Option<Vec<Kin>> {
         ))
     }));
     let is_unheld = posts.first().is_some_and(Option::is_none);
-    (!is_unheld).then(|| posts.into_iter().map_while(|it| it).collect())
+    (!is_unheld).then(|| (posts.into_iter().map_while(|it| it).collect(), count))
 }
 
 /// With another owner in it, an address names no post.

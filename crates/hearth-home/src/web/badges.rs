@@ -57,12 +57,13 @@ impl App {
     ) -> Result<UnreadChannels, Error> {
         let group = self.views.group_named(member, &request.group).await?;
         let visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
-        let logs = self.link.lock().private_logs(group, &member.did);
-        let seen = logs
-            .into_iter()
-            .filter(|it| self.link.lock().view_for(*it, &member.did).is_some());
+        // A role may have been given only just now, and its channels not be open yet.
+        let are_open = visit.confirmed && self.views.open_channels(group, member.did).await.is_ok();
+        let logs = self.link.lock().followed_logs(group, &member.did);
+        let is_seen = |it: &_| self.link.lock().view_for(*it, &member.did).is_some();
+        let seen = logs.all().skip(1).filter(is_seen);
         let visits = join_all(seen.map(|it| self.views.visit(member, it, CONFIRM_PATIENCE))).await;
-        let is_confirmed = visits.iter().flatten().all(|it| it.confirmed);
+        let is_confirmed = are_open && visits.iter().flatten().all(|it| it.confirmed);
         let (tab, deadline) = (
             Tab::new(self.clone(), member.did),
             Instant::now() + PATIENCE,

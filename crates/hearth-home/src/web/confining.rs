@@ -10,6 +10,7 @@ use serde_json::{Map, Value};
 use crate::Error;
 use crate::api::{Change, Method, Span, Write, app_method};
 use crate::store::edits;
+use crate::views::Sought;
 use crate::web::App;
 use crate::writes::posts_named;
 
@@ -67,11 +68,9 @@ impl App {
             fields.insert("once".into(), format!("{group} {once}").into());
         }
         for post in posts {
-            let log = self.views.log_with(&member, meant, post).await;
-            let log = log.ok().filter(is_inside).ok_or_else(refusal)?;
-            if self.views.check_group(&member, log, post, true).await != Ok(true) {
-                return Err(refusal());
-            }
+            let log = self.views.seek_in(&member, meant, post).await;
+            let log = log.ok().and_then(Sought::found);
+            log.filter(is_inside).ok_or_else(refusal)?;
         }
         if !ids.is_empty() {
             let are_inside = self.db.read(move |db| {

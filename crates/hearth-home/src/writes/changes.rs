@@ -10,7 +10,6 @@ use super::Writes;
 use super::invite::InviteCode;
 use super::meaning::Names;
 use super::once::secret_for;
-use super::private::check_is_group;
 use super::revising::Fetched;
 use super::texts::{Composed, Matter, with_body};
 use super::{Prepared, REFRESH_PATIENCE, writing};
@@ -31,11 +30,11 @@ impl Writes {
         let Change::Revise { post, .. } = &request.change else {
             return None;
         };
-        let group = match &request.group {
-            Some(text) => self.views.group_to_change(member, text).await,
-            None => self.group_meant(member, &request.change).await,
+        let named = match &request.group {
+            Some(text) => Some(self.views.group_to_change(member, text).await.ok()?),
+            None => None,
         };
-        let log = self.views.log_with(member, group.ok()?, *post).await.ok()?;
+        let log = self.aim(member, named, &request.change).await.ok()?.log;
         self.fetch_for_revision(member, log, post.post).await
     }
 
@@ -92,40 +91,15 @@ impl Writes {
             (Change::Join {}, Some(text)) if InviteCode::is_meant_by(&text) => {
                 return Err(InviteCode::damaged());
             }
-            (_, Some(text)) => {
-                let mut group = self.views.group_to_change(member, &text).await?;
-                if !change.is_for_a_log() {
-                    check_is_group(group)?;
-                } else if let Some(&post) = posts_named(&change).first() {
-                    // A retraction that has guessed wrong is sent on to the right log later.
-                    group = match self.views.log_with(member, group, post).await {
-                        Err(Error::NotFound(_)) if matches!(change, Change::Retract { .. }) => {
-                            group
-                        }
-                        found => found?,
-                    };
-                }
-                let may_wait = !matches!(change, Change::Retract { .. });
-                for post in posts_named(&change) {
-                    let found = self
-                        .views
-                        .check_group(member, group, post, may_wait)
-                        .await?;
-                    if !found && may_wait && !matches!(change, Change::Report { .. }) {
-                        self.check_nowhere_else(member, group, post)?;
-                    }
-                    is_guess = !(found || may_wait);
-                    // It could overtake that post, and would then be saved though it bars nothing.
-                    if is_guess && post.owner != member.did {
-                        return Err(Error::Forbidden(format!(
-                            "only its owner can retract {post}, and you act as {}",
-                            member.did
-                        )));
-                    }
-                }
-                group
+            (_, text) => {
+                let named = match text {
+                    Some(text) => Some(self.views.group_to_change(member, &text).await?),
+                    None => None,
+                };
+                let aim = self.aim(member, named, &change).await?;
+                is_guess = aim.is_guess;
+                aim.log
             }
-            (_, None) => self.group_meant(member, &change).await?,
         };
         let (plain, mut named) = (|action| (writing(action), Vec::new()), None);
         let reason = change.reason()?;
@@ -342,15 +316,6 @@ impl Writes {
         let mut edits = self.intake.accept(prepared).await?;
         edits.truncate(2);
         Ok(edits.into())
-    }
-
-    /// The group of the post or edit that a change names.
-    async fn group_meant(&self, member: &Member, change: &Change) -> Result<GroupId, Error> {
-        match (change, posts_named(change).first()) {
-            (Change::Abandon { edit }, _) => Ok(self.own_edit(member, *edit).await?.group),
-            (_, Some(post)) => self.views.group_of(member, *post).await,
-            _ => Err(Error::Invalid("this change needs a group; name one".into())),
-        }
     }
 
     /// The action for a change that brings no record and no secret.

@@ -1,33 +1,29 @@
 //! Following up a retraction whose group could not be checked.
 //!
 //! With no host in reach, a server that holds neither a post nor its page must take the member's word
-//! for its group. Any group of theirs saves that retraction, since the post may be on its way there.
-//! So once it is saved the host is asked. If the group has no such post, the outbox says so, and the
-//! post is retracted in whichever of the member's groups has it. The search goes on for as long as
-//! one of them gives no answer.
+//! for its group, and cannot know which of that group's logs has it. So once the retraction has a verdict the
+//! host is asked. If that log has no such post, the outbox says so, and the post is retracted in whichever of
+//! the member's logs has it. The search goes on for as long as one of them gives no answer.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
-use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, Did, EditId, GroupId, PostUri, Verdict};
-use tokio::time::{Instant, sleep, timeout};
+use hearth_core::{Action, Did, EditId, GroupId, PostUri, Reason, Verdict};
+use tokio::time::{Instant, sleep};
 
 use super::Writes;
 use super::writing;
 use crate::Error;
 use crate::api::{Outbox, Status};
 use crate::members::Member;
-use crate::store::edits;
+use crate::store::edits::{self, Fate, Stored};
 use crate::store::guesses::{self, Finding};
-use crate::views::CONFIRM_PATIENCE;
+use crate::views::Sought;
 
 /// The pause between two rounds.
 const PAUSE: Duration = Duration::from_secs(2);
-const MISSED: &str = "This group has no such post, so this took nothing down. If another of your \
-    groups has it, it is retracted there by an edit of its own; otherwise retract it again with \
-    the right --group.";
+const MISSED: &str = "The post was not where this went, so this took nothing down. If a private channel \
+    or another of your groups has it, it is retracted there by an edit of its own; otherwise check the address.";
 const UNCHECKED: &str = "The host has yet to say whether this group holds the post.";
 
 impl Writes {
@@ -73,48 +69,44 @@ impl Writes {
         Ok(())
     }
 
-    #[expect(clippy::indexing_slicing, reason = "the list is not empty")]
     async fn check_guess(&self, id: EditId) -> Result<(), Error> {
         let settle = |found| (self.db).write_urgently(move |db| guesses::settle(db, id, found));
         let stored = self.db.read(move |db| edits::get(db, id)).await?;
-        let saved = stored.filter(|stored| stored.seq().is_some());
-        let Some((group, uri)) = saved.and_then(|it| Some((it.group, it.retracts()?))) else {
+        let meant = stored.filter(is_still_meant);
+        let Some((log, uri)) = meant.and_then(|it| Some((it.group, it.retracts()?))) else {
             return settle(Finding::Sound).await;
         };
         let member = self.members.member(Some(uri.owner.as_str())).await?;
-        let reply = timeout(
-            CONFIRM_PATIENCE,
-            self.views.verdict_on(&member, group, uri.post),
-        );
-        let is_absent = match reply.await {
-            Ok(Ok(reply)) if !reply.verdicts.is_empty() => {
-                let is_saved = matches!(reply.verdicts[0].verdict, Verdict::Saved(_));
-                if is_saved && !self.retract_copies(&member, group, uri).await? {
-                    return Ok(());
-                }
+        match self.views.ask_log(&member, log, uri).await {
+            Sought::Found(()) if self.retract_copies(&member, log, uri).await? => {
                 return settle(Finding::Sound).await;
             }
-            Ok(Ok(reply)) if !reply.stale => true,
-            // They may have gone only since it was saved, so the other groups are asked all the same.
-            Ok(Err(problem)) if problem.error == ProblemCode::Forbidden => false,
-            _ => return Ok(()),
+            Sought::Found(()) | Sought::Unknown => return Ok(()),
+            Sought::Absent => {}
+        }
+        let group = self.link.lock().group_around(log);
+        let sought = match self.views.seek_in(&member, group, uri).await {
+            Ok(Sought::Absent | Sought::Unknown) => self.views.seek(&member, uri).await,
+            sought => sought,
         };
-        let was_missed = self.db.read(guesses::all).await?.get(&id) == Some(&true);
-        let right = self.views.certain_group_of(&member, uri, CONFIRM_PATIENCE);
-        let Poll::Ready(right) = right.await? else {
-            if is_absent && !was_missed {
-                settle(Finding::Sought).await?;
-                self.link.changed.notify_waiters();
+        let right = match sought {
+            // It has arrived just now, or the host has lost it.
+            Ok(Sought::Found(right)) if right == log => return settle(Finding::Sound).await,
+            Ok(Sought::Found(right)) => Some(right),
+            // The second is for a post that is someone else's.
+            Ok(Sought::Absent) | Err(Error::NotFound(_)) => None,
+            Ok(Sought::Unknown) => {
+                if self.db.read(guesses::all).await?.get(&id) == Some(&false) {
+                    settle(Finding::Sought).await?;
+                    self.link.changed.notify_waiters();
+                }
+                return Ok(());
             }
-            return Ok(());
+            Err(error) => return Err(error),
         };
         let _turn = self.intake.turn(&member).await;
         if !self.db.read(guesses::due).await?.contains(&id) {
             return Ok(());
-        }
-        let right = right.filter(|right| *right != group);
-        if right.is_none() && !is_absent && !was_missed {
-            return settle(Finding::Sound).await;
         }
         if let Some(right) = right {
             let again = writing(Action::Retract { post: uri.post });
@@ -141,17 +133,28 @@ impl Writes {
         Ok(is_done)
     }
 
-    /// Adds to each saved retraction what is in doubt of it.
+    /// Adds to each decided retraction what is in doubt of it.
     pub(super) async fn mark_guesses(&self, mut outbox: Outbox) -> Result<Outbox, Error> {
         let guesses = self.db.read(guesses::all).await?;
-        for edit in (outbox.edits.iter_mut()).filter(|edit| edit.status == Status::Saved) {
+        for edit in &mut outbox.edits {
             let (why, message) = match guesses.get(&edit.id) {
                 Some(true) => ("no_such_post", MISSED),
-                Some(false) => ("unchecked", UNCHECKED),
-                None => continue,
+                Some(false) if edit.status == Status::Saved => ("unchecked", UNCHECKED),
+                _ => continue,
             };
             (edit.why, edit.message) = (Some(why.into()), Some(message.into()));
         }
         Ok(outbox)
+    }
+}
+
+/// Whether a retraction has a verdict, and still says what its author wants. A log that lacks the post may reject it.
+fn is_still_meant(retraction: &Stored) -> bool {
+    match retraction.fate {
+        Fate::Decided(Verdict::Saved(_)) => true,
+        Fate::Decided(Verdict::Rejected(why)) => {
+            !matches!(why.reason, Reason::KeyRevoked | Reason::Abandoned)
+        }
+        Fate::Pending | Fate::Refused(_) => false,
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use hearth_client::View;
 use hearth_core::page::{Channel, Core, Role};
-use hearth_core::{Action, EditId, GroupId, Standing, Within, text};
+use hearth_core::{Action, EditId, GroupId, Standing, text};
 
 use super::Writes;
 use super::premises::Premises;
@@ -100,11 +100,9 @@ impl Names<'_> {
         if writes.link.lock().host.epoch <= Some(1) {
             return Ok(false);
         }
-        let mut logs = writes.link.lock().private_logs(group, &did);
-        logs.retain(|log| {
-            *log != Within::reports(group).log()
-                && core.private_logs(group).all(|it| it.0.log() != *log)
-        });
+        let followed = writes.link.lock().followed_logs(group, &did);
+        let is_unlisted = |log: &_| core.private_logs(group).all(|it| it.0.log() != *log);
+        let logs = Vec::from_iter(followed.channels().filter(is_unlisted));
         if logs.is_empty() {
             return Ok(false);
         }

@@ -1,6 +1,7 @@
 //! Turning what a member asks for into edits, and following those up until the host has all of them.
 
 mod access;
+mod aiming;
 mod audience;
 mod changes;
 mod confirming;
@@ -15,7 +16,6 @@ mod offering;
 mod once;
 mod outbox;
 mod premises;
-mod private;
 mod rebasing;
 pub(crate) mod reports;
 mod resending;

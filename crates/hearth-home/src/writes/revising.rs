@@ -146,7 +146,8 @@ impl Writes {
         let shown = async {
             let visit = self.views.visit(member, group, CONFIRM_PATIENCE).await?;
             let unknown = || Error::NotFound("the post was not found".into());
-            let at = self.views.place_of(visit, post).await.ok_or_else(unknown)?;
+            let at = self.views.place_of(visit, post).await.found();
+            let at = at.ok_or_else(unknown)?;
             let owner = member.did;
             let read = self
                 .views

@@ -218,7 +218,7 @@ impl Writes {
                 .visit(member, group, CONFIRM_PATIENCE)
                 .await
                 .ok()?;
-            let at = self.views.place_of(visit, uri.post).await?;
+            let at = self.views.place_of(visit, uri.post).await.found()?;
             self.views.record_at(visit, at, uri).await.ok()
         };
         let Some((version, record)) = current.await else {

@@ -215,8 +215,6 @@ fn a_new_device_retracts_posts_in_private_groups_that_its_member_can_no_longer_r
 
     let new = dev.add_home("new").typing(&phrase);
     new.ok(&["account", "recover", "--no-fetch"]);
-    let unnamed = new.fails(&["retract-all", "--everywhere"]);
-    assert!(unnamed.contains("name each by its id"), "{unnamed}");
     for group in [banned, left] {
         let retracted = new.ok(&["retract-all", group]);
         assert_eq!(retracted.column("edits", "status"), ["saved"]);
@@ -224,6 +222,10 @@ fn a_new_device_retracts_posts_in_private_groups_that_its_member_can_no_longer_r
         let again = new.run(&["retract-all", group]);
         assert_eq!((again.code, &*again.err), (0, ""));
     }
+
+    // Only the host knows that they have a post in the sample group too.
+    let rest = new.ok(&["retract-all", "--everywhere"]);
+    assert_eq!(rest.column("edits", "status"), ["saved"]);
 
     let refused = new.run(&["retract-all", never]);
     assert!(refused.code == 1 && refused.err.contains("never joined"));

@@ -1,6 +1,13 @@
 //! A group and its private logs are one thing, for names, order, carrying and retracting.
 
-use crate::harness::{Cli, Dev, Fields, eventually};
+use std::time::{Duration, Instant};
+
+use hearth_home::api::{GetThread, Write};
+use serde_json::json;
+
+use crate::harness::{Cli, Dev, Fields, PATIENCE, eventually, slow_link};
+use crate::keys::add_device;
+use crate::reports::reasons;
 
 /// Gives a group the role `staff`, with these holders, and the private channel `back`.
 fn open_back_room(owner: &Cli, group: &str, holders: &[&Cli]) {
@@ -39,5 +46,150 @@ fn a_lost_renaming_leaves_a_name_in_doubt_until_it_is_back() {
         let ran = holder.run(&args);
         assert!(ran.code == 1 || ran.json()["group"] == log, "{ran:?}");
         ran.code != 1
+    });
+}
+
+/// The texts that stand in both channels and among the reports, as the owner reads them.
+fn standing(owner: &Cli, group: &str) -> Vec<String> {
+    let read = |channel| {
+        owner
+            .fresh(&["read", group, channel])
+            .column("posts", "text")
+    };
+    let texts = [read("general"), read("back"), reasons(owner, group)].concat();
+    let texts = texts.iter().filter_map(|it| it.as_str().map(Into::into));
+    texts.collect()
+}
+
+/// A group with a private channel, whose holder has a second device that has seen nothing and has no peer.
+fn with_blind_phone(dev: &mut Dev, is_public: bool) -> (Cli, Cli, Cli, String) {
+    let (owner, laptop) = dev.members();
+    let group = match is_public {
+        true => owner.found_with(&[&laptop]),
+        false => owner.found_private_with(&[&laptop]),
+    };
+    let phone = dev.add_home("phone");
+    add_device(&laptop, &phone);
+    dev.kill("phone");
+    open_back_room(&owner, &group, &[&laptop]);
+    (owner, laptop, phone, group)
+}
+
+#[test]
+fn retract_all_asks_the_host_for_the_logs_of_a_member_and_of_one_who_is_banned() {
+    for is_banned in [false, true] {
+        let mut dev = Dev::start();
+        let (owner, laptop, phone, group) = &with_blind_phone(&mut dev, false);
+        let uri = &laptop.post(group, "open");
+        laptop.ok(&["post", group, "back", "private"]);
+        laptop.ok(&["report", uri, "reported"]);
+        assert_eq!(standing(owner, group), ["open", "private", "reported"]);
+        if is_banned {
+            owner.ok(&["ban", group, &laptop.did()]);
+        }
+        dev.kill("home-b");
+        dev.restart("phone");
+        eventually("it is done", || {
+            phone.run(&["retract-all", group]).code == 0
+        });
+        assert!(standing(owner, group).is_empty());
+    }
+}
+
+#[test]
+fn retract_all_everywhere_reaches_a_group_that_was_joined_on_another_device() {
+    let mut dev = Dev::start();
+    let (owner, laptop, phone, group) = &with_blind_phone(&mut dev, true);
+    let later = &owner.found_with(&[laptop]);
+    laptop.post(later, "regretted");
+    laptop.ok(&["post", group, "back", "private"]);
+    dev.kill("home-b");
+    dev.restart("phone");
+    phone.texts(group);
+    eventually("it is done", || {
+        phone.run(&["retract-all", "--everywhere"]).code == 0
+    });
+    assert_eq!(owner.texts(later), ["(retracted)"]);
+    assert!(standing(owner, group).is_empty());
+}
+
+#[test]
+fn a_former_holder_retracts_another_devices_private_posts_online_and_offline() {
+    let mut dev = Dev::start();
+    let (owner, laptop, phone, group) = &with_blind_phone(&mut dev, true);
+    let uris = ["a", "b", "c", "d"].map(|it| laptop.ok(&["post", group, "back", it]).text("uri"));
+    owner.ok(&["role", "take", group, "staff", &laptop.did()]);
+    dev.kill("home-b");
+    let queue_and_flush = |dev: &mut Dev, uri: &str| {
+        dev.restart_offline("phone");
+        phone.queue(&["retract", uri, "--group", group]);
+        dev.go_online("phone");
+        eventually("it is done", || phone.run(&["flush"]).code == 0);
+    };
+    // The group's own log saves this guess, and rejects the one that is made after leaving.
+    queue_and_flush(&mut dev, &uris[0]);
+    assert_eq!(standing(owner, group), ["b", "c", "d"]);
+    for args in [&[uris[1].as_str()][..], &[&uris[2], "--group", group]] {
+        phone.run(&[&["retract"], args].concat());
+        eventually("it is done", || phone.run(&["flush"]).code == 0);
+    }
+    assert_eq!(standing(owner, group), ["d"]);
+    phone.ok(&["leave", group]);
+    dev.kill("phone");
+    queue_and_flush(&mut dev, &uris[3]);
+    assert!(standing(owner, group).is_empty());
+}
+
+#[test]
+fn a_private_channel_is_found_before_anything_has_opened_it() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_with(&[&holder]);
+    open_back_room(&owner, group, &[]);
+    let uri = &owner.ok(&["post", group, "back", "welcome"]).text("uri");
+    let late = dev.add_home("late");
+    late.ok(&["join", group]);
+    // Over a long way, the task that opens channels takes several round trips more than the command.
+    let node = dev.process("node-1").address.rsplit('/').next().unwrap();
+    let far = slow_link(node.parse().unwrap(), Duration::from_millis(300));
+    for (name, member) in [("home-b", &holder), ("late", &late)] {
+        let did = member.did();
+        dev.kill(name);
+        owner.ok(&["role", "give", group, "staff", &did]);
+    }
+    dev.run_against("home-b", far);
+    eventually("the post is shown", || {
+        let ran = holder.run(&["show", uri, "--group", group, "--json"]);
+        assert_ne!(ran.json()["error"], "not_found");
+        ran.code == 0
+    });
+    dev.run_against("late", far);
+    let unread = late.fresh(&["unread", group]);
+    assert_eq!(unread.column("channels", "name"), ["general", "back"]);
+}
+
+#[test]
+fn a_fresh_thread_has_every_reply_that_its_post_counts() {
+    let dev = Dev::start();
+    let (writer, reader) = dev.members();
+    let group = &writer.found_with(&[&reader]);
+    let root = &writer.post(group, "the question");
+    let (writer, reader) = (writer.api(), reader.api());
+    let reply = json!({"post": {"channel": "general", "text": "an answer", "parent": root}});
+    let reply: Write = serde_json::from_value(json!({"group": group, "change": reply})).unwrap();
+    let ask = json!({"group": group, "post": root, "limit": 1000});
+    let ask: GetThread = serde_json::from_value(ask).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| (0..600).for_each(|_| drop(writer.call(&reply).unwrap())));
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let thread = reader.call(&ask).unwrap();
+            let counted = thread.post.post.replies as usize;
+            assert!(thread.as_of.stale || thread.replies.len() == counted);
+            assert!(Instant::now() < deadline, "the replies never came");
+            if counted == 600 {
+                break;
+            }
+        }
     });
 }

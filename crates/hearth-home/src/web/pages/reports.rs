@@ -150,7 +150,8 @@ async fn reported(
                 },
                 post,
             )
-            .await)
+            .await
+            .found())
     };
     let at = at.or_else(|| {
         log.look
