@@ -39,6 +39,8 @@ All were weighed by reading, and only the last was built.
 
 ## What it does not do
 
+This was so under version 7 of the rules. [Guards and closings](private-closings.md) and [bounded commands](bounded-commands.md) have since changed the last three.
+
 - A channel's name and role are in the group's log, so everyone who reads the group can learn them.
 - The two logs keep no common order for one author. A post that is queued offline behind a ban may be saved before that ban.
 - The loss of a role is no closing. A seal waits for everyone who could have taken one, but if the operator waives them, nobody else can prove it.

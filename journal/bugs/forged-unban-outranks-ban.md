@@ -10,4 +10,4 @@
 
 **Cost:** where proofs are void, an honest lifting of another member's lost ban or limit returns with no effect, and must be made again.
 
-**What is left.** The host attests the claimed place. If a second restore loses the forged edit too, that attestation counts as a true proof.
+**What is left.** The host attests the claimed place. If a second restore loses the forged edit too, that attestation counts as a true proof. That [has been fixed](forged-place-becomes-true.md) since.

@@ -210,6 +210,7 @@ impl Host {
         if let Verdict::Saved(seq) = verdict {
             let Ok(is_needless) = rules::Needless(id).get(ledger);
             let entry = &ledger.entries[seq as usize - 1];
+            let past = past.filter(|it| it.is_attestable());
             (origin, time_ms) = (past.map(|it| it.origin(&lineage)), entry.time_ms);
             if entry.is_void() && origin.is_none() && is_needless.is_none() {
                 return None;

@@ -211,6 +211,32 @@ fn someone_who_is_out_reports_before_their_role_is_back_and_cannot_hold_the_seal
 }
 
 #[test]
+fn a_seal_waits_for_the_holder_of_a_lost_role_only_until_that_proves_to_have_no_power() {
+    let (none, bans) = (&[][..], &[Permission::Ban][..]);
+    for powers in [[none, none], [none, bans], [bans, none]] {
+        let (mut host, mut roles, mut givings) = (Host::new(), Vec::new(), Vec::new());
+        for (name, permissions) in ["altos", "tenors"].into_iter().zip(powers) {
+            let spec = role(name, 1, permissions);
+            roles.push(host.keep("owner", Action::CreateRole { spec }));
+            let (role, member, on) = (roles.last().unwrap().written.id, did("bob"), true);
+            givings.push(host.keep("mod", Action::AssignRole { role, member, on }));
+        }
+        host.restore_sealed();
+        for giving in &mut givings {
+            assert!(host.submit(giving).verdict().is_none());
+        }
+        for (role, giving) in roles.iter_mut().zip(&mut givings) {
+            host.take_back(role);
+            assert!(host.awaited().contains(&did("bob")));
+            host.take_back(giving);
+        }
+        host.report_moderators();
+        let awaited = (powers != [none, none]).then(|| did("bob"));
+        assert_eq!(host.awaited(), Vec::from_iter(awaited));
+    }
+}
+
+#[test]
 fn a_seal_waits_for_the_holders_of_a_role_that_could_ban_for_a_while() {
     let mut host = Host::new();
     let spec = role("regulars", 1, &[]);

@@ -243,6 +243,29 @@ fn a_forged_place_does_not_outrank_another_members_ban_that_is_still_away() {
 }
 
 #[test]
+fn a_forged_place_does_not_become_a_true_one_by_a_second_restore() {
+    for (ban_is_back_first, is_named) in [(false, false), (true, false), (false, true)] {
+        let mut host = Host::new();
+        let mut banning = host.keep("owner", ban("bob", true));
+        host.restore();
+        host.replace_key();
+        if ban_is_back_first {
+            host.vouch("owner", &mut banning);
+        }
+        let mut forged = host.forge("mod", ban("bob", false), &[]);
+        host.vouch("mod", &mut forged);
+        let naming = is_named.then(|| host.keep("bob", JOIN));
+        host.restore();
+        if let Some(mut naming) = naming {
+            host.take_back(&mut naming);
+        }
+        host.vouch("mod", &mut forged);
+        host.vouch("owner", &mut banning);
+        assert_eq!(host.standing("bob"), Some(Standing::Banned));
+    }
+}
+
+#[test]
 fn a_vouched_unban_lifts_another_members_ban_that_survived() {
     let mut host = Host::new();
     let mut banning = host.keep("owner", ban("bob", true));

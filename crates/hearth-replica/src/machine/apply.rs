@@ -110,6 +110,5 @@ fn place_of(group: GroupId, places: &mut HashMap<GroupId, usize>, applied: &mut 
 #[expect(clippy::expect_used, reason = "answers encode")]
 pub(super) fn sum_up(shard: &Shard, applied: &Applied) {
     let answers = postcard::to_stdvec(&applied.answers).expect("answers encode");
-    let entries = applied.groups.iter().map(|(_, entries)| entries.bytes());
-    shard.add_results(&Vec::from_iter(entries.chain([&answers[..]])));
+    shard.add_results(applied.groups.iter().map(|it| &it.1), &answers);
 }

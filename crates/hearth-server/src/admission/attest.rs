@@ -165,9 +165,9 @@ pub(super) fn prove(
     for (&(id, pins_body), answer) in edits.iter().zip(answers) {
         let (verdict, time_ms) = match (*answer, addition) {
             (Answer::Rejected(rejection), _) => (Verdict::Rejected(rejection), 0),
-            (Answer::Saved(seq), Some(addition)) if seq >= addition.first => {
+            (Answer::Saved(seq), Some(addition)) if let Some(time_ms) = addition.time_ms(seq) => {
                 readers = readers.or(pins_body.then_some(addition));
-                (Verdict::Saved(seq), addition.time_ms)
+                (Verdict::Saved(seq), time_ms)
             }
             _ => continue,
         };

@@ -220,10 +220,7 @@ impl Applier {
 
     /// If the group cannot be read, the senders ask for their proof later.
     fn addition(&self, shard: ShardId, id: GroupId, entries: &Entries) -> Option<Addition> {
-        let (first, group) = (
-            entries.entries().first()?,
-            self.node.machine.group(shard, id).ok()?,
-        );
+        let group = self.node.machine.group(shard, id).ok()?;
         let readers = attest::readers(&group, 0, attest::PUSHED_CLOSINGS).ok()?;
         let mut origins = Vec::new();
         for entry in entries.entries() {
@@ -236,8 +233,7 @@ impl Applier {
         Some(Addition {
             origins,
             group: id,
-            first: first.seq,
-            time_ms: first.time_ms,
+            times: Addition::times_of(entries.entries()),
             closings: attest::named(&group, &readers).ok()?,
             base: attest::base(&group, self.node.epoch()).ok()?,
             readers,

@@ -26,11 +26,12 @@ pub(crate) fn sign(
     all.iter().map(|it| Signed::new(it, key)).collect()
 }
 
-/// Where an entry's edit was first saved, if it is ranked. Posts and reactions cost no look-up.
+/// Where an entry's edit was first saved, if it is ranked and the host knows. Posts and reactions cost no look-up.
 pub(crate) fn origin(group: &GroupReader, entry: &Entry) -> Result<Option<Origin>, Error> {
     if entry.section().is_none()
         && !matches!(entry.effect, Effect::Retract { .. })
         && let Some(past) = group.memo(&PastOf(entry.id))?
+        && past.is_attestable()
     {
         return Ok(Some(
             past.origin(&group.memo(&LineageOf)?.unwrap_or_default()),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use hearth_core::wire::call::Readers;
-use hearth_core::{Answer, Blob, GroupId, NamedClosing, Place, Seq, Verdict};
+use hearth_core::{Answer, Blob, Entry, GroupId, NamedClosing, Place, Seq, Verdict};
 use hearth_replica::consensus::Refusal;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -59,10 +59,8 @@ impl Message for Proposals {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Addition {
     pub(crate) group: GroupId,
-    /// The number of the first.
-    pub(crate) first: Seq,
-    /// The time of them all.
-    pub(crate) time_ms: u64,
+    /// The number and time of the first, and of each that has another time than the one before it.
+    pub(crate) times: Vec<(Seq, u64)>,
     /// Who could read the group just after.
     pub(crate) readers: Readers,
     /// What the closings among those shut, for the host's word on them.
@@ -77,6 +75,18 @@ pub(crate) struct Addition {
 }
 
 impl Addition {
+    /// What [`Self::times`] holds for these entries.
+    pub(super) fn times_of(entries: &[Entry]) -> Vec<(Seq, u64)> {
+        let stretches = entries.chunk_by(|a, b| a.time_ms == b.time_ms);
+        let firsts = stretches.filter_map(<[_]>::first);
+        firsts.map(|it| (it.seq, it.time_ms)).collect()
+    }
+
+    /// The time of entry `seq`, unless an earlier command made it.
+    pub(crate) fn time_ms(&self, seq: Seq) -> Option<u64> {
+        Some(self.times.iter().rfind(|it| it.0 <= seq)?.1)
+    }
+
     /// The origin of the edit that got this verdict.
     #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
     pub(crate) fn origin(&self, verdict: Verdict) -> Option<hearth_core::Origin> {
@@ -222,4 +232,34 @@ mod tests {
         taken.note_refused(origin(0, 1));
         assert!(!taken.is_next(origin(0, 2), Some(1)), "the lead was lost");
     }
+}
+
+/// Each run's author is a witness to the time, so one command can set it back between two runs.
+#[test]
+fn each_entry_of_a_command_is_attested_with_its_own_time() {
+    use hearth_core::{Did, EditId, Effect, PublicKey};
+    let entry = |(seq, time_ms)| Entry {
+        seq,
+        time_ms,
+        id: EditId([0; 28]),
+        author: Did::of(&PublicKey([1; 32])),
+        effect: Effect::CloseChannel { channel: 0 },
+    };
+    let addition = Addition {
+        group: GroupId([0; 20]),
+        times: Addition::times_of(&[(5, 90), (6, 90), (7, 20)].map(entry)),
+        readers: Readers {
+            seq: 7,
+            public: true,
+            closings: Vec::new(),
+            before: 0,
+            words: Vec::new(),
+        },
+        closings: Vec::new(),
+        base: None,
+        origins: Vec::new(),
+        signed: OnceLock::new(),
+    };
+    let times = [4, 5, 6, 7].map(|seq| addition.time_ms(seq));
+    assert_eq!(times, [None, Some(90), Some(90), Some(20)]);
 }

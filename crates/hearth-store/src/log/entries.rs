@@ -2,6 +2,7 @@
 
 use hearth_core::log::frame::Outgoing;
 use hearth_core::{Entry, GroupId};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 /// Consecutive entries of one group, each with its encoding.
 #[derive(Clone, Debug, Default)]
@@ -12,6 +13,17 @@ pub struct Entries {
     ends: Vec<usize>,
     /// What admitting them has added to the logs of the group's private channels.
     beside: Vec<(GroupId, Entries)>,
+    /// The hash so far of the encodings that were [shed](Self::shed).
+    shed: Option<Box<Hashing>>,
+}
+
+#[derive(Clone, Default)]
+struct Hashing(Xxh3);
+
+impl std::fmt::Debug for Hashing {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:x}", self.0.digest128())
+    }
 }
 
 /// Adds entries that follow, each with its encoding.
@@ -42,9 +54,32 @@ impl Entries {
     /// Adds the entries that follow. If there were none before, they are not copied.
     pub fn append(&mut self, more: Self) {
         match self.is_empty() {
-            true => (self.entries, self.bytes, self.ends) = (more.entries, more.bytes, more.ends),
+            true => {
+                let beside = self.take_beside();
+                *self = Self { beside, ..more }
+            }
             false => self.extend(more.iter()),
         }
+    }
+
+    /// Lets go of all but the last, which only their [hash](Self::hash) still covers. Whoever wants them reads the log.
+    pub(crate) fn shed(&mut self) {
+        let mut rest = Self::default();
+        rest.extend(self.iter().last());
+        let mut hashing = self.shed.take().unwrap_or_default();
+        self.bytes.truncate(self.bytes.len() - rest.bytes.len());
+        hashing.0.update(&self.bytes);
+        (rest.shed, rest.beside) = (Some(hashing), self.take_beside());
+        *self = rest;
+    }
+
+    /// A quick hash of all their encodings.
+    pub(crate) fn hash(&self) -> u128 {
+        let Some(mut hashing) = self.shed.clone() else {
+            return xxh3_128(&self.bytes);
+        };
+        hashing.0.update(&self.bytes);
+        hashing.0.digest128()
     }
 
     /// Makes room for about `count` more.
@@ -110,4 +145,27 @@ impl Entries {
             body: None,
         })
     }
+}
+
+#[test]
+fn entries_that_are_shed_still_count_in_the_hash() {
+    use hearth_core::{Did, EditId, Effect, PublicKey};
+    let (mut whole, mut shed, mut handed_on) = <[Entries; 3]>::default().into();
+    for seq in 1..=300 {
+        let entry = Entry {
+            seq,
+            time_ms: 0,
+            id: EditId([0; 28]),
+            author: Did::of(&PublicKey([1; 32])),
+            effect: Effect::CloseChannel { channel: 0 },
+        };
+        whole.push(entry.clone());
+        shed.push(entry);
+        if seq % 140 == 0 {
+            shed.shed();
+        }
+    }
+    handed_on.append(shed);
+    assert_eq!(handed_on.entries(), &whole.entries()[279..]);
+    assert_eq!(handed_on.hash(), whole.hash());
 }

@@ -11,6 +11,9 @@ use super::space::Space;
 use crate::Error;
 use crate::log::Entries;
 
+/// A founding of more entries than this is not handed on with its command.
+const SHED_ENTRIES: usize = 4 * STEP_ROWS;
+
 /// Where a run is admitted, and on what terms.
 pub(super) struct Sitting<'a> {
     pub(super) space: &'a Space,
@@ -45,6 +48,10 @@ impl Live {
         for within in survey.channels() {
             let entries = entries.beside(within.log());
             owed.extend(self.follow(sitting, (&survey, within), &mut givings, entries)?);
+            // Version 7 of the rules fills each new log at once. It has no post and no follower to be told of that.
+            if entries.entries().len() > SHED_ENTRIES && entries.entries()[0].seq == 1 {
+                entries.shed();
+            }
         }
         if owed.is_empty() {
             return Ok(());

@@ -13,6 +13,7 @@ use super::group::Group;
 use super::veil::Before;
 use super::{Shard, verdicts};
 use crate::codec::encode_into;
+use crate::log::Entries;
 
 /// Under earlier rules the sum covers every mark of a changed page, takes pages in their own encoding, and puts all results through SHA-256.
 const SHORT_SINCE_RULES: u16 = 7;
@@ -23,8 +24,8 @@ impl Shard {
         *self.space.results.lock()
     }
 
-    /// Adds the last hidden command's rows to that, and its other `results`.
-    pub fn add_results(&self, results: &[&[u8]]) {
+    /// Adds the last hidden command's rows to that, its entries in each of the `logs`, and its `answers`.
+    pub fn add_results<'a>(&self, logs: impl Iterator<Item = &'a Entries>, answers: &'a [u8]) {
         let live = self.live.lock();
         // Under earlier rules, the replicas that a release has left may differ in their memos.
         let command = live
@@ -51,10 +52,12 @@ impl Shard {
         }
         let mut all = self.space.results.lock();
         *all = if sum.is_short {
-            let rest = (results.iter()).fold(0_u128, |sum, it| sum.rotate_left(1) ^ xxh3_128(it));
+            let hashes = logs.map(Entries::hash).chain([xxh3_128(answers)]);
+            let rest = hashes.fold(0_u128, |sum, it| sum.rotate_left(1) ^ it);
             Hash::of(&[&all.0, &sum.sum.to_le_bytes(), &rest.to_le_bytes()])
         } else {
-            Hash::of(&[&[&all.0[..], &sum.sum.to_le_bytes()], results].concat())
+            let rest = Vec::from_iter(logs.map(Entries::bytes).chain([answers]));
+            Hash::of(&[&[&all.0[..], &sum.sum.to_le_bytes()], &rest[..]].concat())
         };
     }
 }
@@ -159,17 +162,16 @@ mod tests {
     use std::sync::Arc;
 
     use hearth_core::rules::RULES_VERSION;
-    use hearth_core::{Action, Device, Edit, Nonce, PageKey, Profile, Run, SecretKey};
+    use hearth_core::{Action, Device, Edit, Nonce, OpenRun, PageKey, Profile, Run, SecretKey};
 
     use super::super::group::Held;
     use super::super::{Admission, Store};
     use super::*;
     use crate::ShardId;
     use crate::disk::MemoryDisk;
-    use crate::log::Entries;
 
-    /// The results of a founding, after which `bend` has had each page.
-    fn results(bend: fn(&mut Page)) -> Hash {
+    /// A new store's shard, the run that founds a group, and the terms to admit it on.
+    fn founding() -> (Arc<Shard>, OpenRun, Admission) {
         let owner = Device::root(SecretKey::from_seed(&[1; 32]));
         let profile = Profile {
             name: "Makers".into(),
@@ -189,14 +191,19 @@ mod tests {
         };
         let run = Run::open(&owner.seal(None, [owner.draft(None, &edit).unwrap()].iter())).unwrap();
         let (store, _) = Store::open(Arc::new(MemoryDisk::default())).unwrap();
-        let (shard, mut entries) = (store.empty_shard(ShardId(0)), Entries::default());
-        let mut admission = Admission {
+        let admission = Admission {
             stamp: 1.into(),
             rules: RULES_VERSION,
             epoch: 1,
             whole_since: 1,
             strangers: 0,
         };
+        (store.empty_shard(ShardId(0)).into(), run, admission)
+    }
+
+    /// The results of a founding, after which `bend` has had each page.
+    fn results(bend: fn(&mut Page)) -> Hash {
+        let ((shard, run, mut admission), mut entries) = (founding(), Entries::default());
         shard.hide_command(1);
         shard.admit(&run, &mut admission, &mut entries).unwrap();
         for key in [PageKey::Core, PageKey::Members(0)] {
@@ -206,7 +213,7 @@ mod tests {
                 bend(page);
             }
         }
-        shard.add_results(&[entries.bytes()]);
+        shard.add_results([entries].iter(), &[]);
         shard.results()
     }
 
@@ -225,5 +232,27 @@ mod tests {
             }
         });
         assert!(without_host != right && without_members != right);
+    }
+
+    #[test]
+    fn a_group_that_a_command_has_read_stays_in_memory_and_so_is_listed_once() {
+        let listed = |agings| {
+            let ((shard, founding, mut admission), mut entries) = (founding(), Entries::default());
+            shard
+                .admit(&founding, &mut admission, &mut entries)
+                .unwrap();
+            // As if the founding were stored. Its rows are not read again.
+            let _flush = shard.freeze(1, 1, 1).unwrap();
+            shard.live.lock().flushes = 1;
+            shard.hide_command(2);
+            shard
+                .admit(&founding, &mut admission, &mut entries)
+                .unwrap();
+            (0..agings).for_each(|_| _ = shard.age());
+            let live = shard.live.lock();
+            let hidden = live.groups.get(&founding.group).map(|it| it.hidden.len());
+            (live.veil.touched.len(), hidden)
+        };
+        assert_eq!(listed(3), (1, Some(1)));
     }
 }

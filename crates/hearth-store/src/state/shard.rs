@@ -181,8 +181,9 @@ impl Shard {
         let mut waste = Vec::new();
         let mut live = self.live.lock();
         let flushes = live.flushes;
+        // One that a command has only read so far must stay too, or that command's results could cover it twice.
         live.groups
-            .retain(|_, group| group.age(flushes, &mut waste));
+            .retain(|_, group| group.age(flushes, &mut waste) || !group.hidden.is_empty());
         let young_bytes = live.groups.values().map(|group| group.young_bytes).sum();
         drop(live);
         young_bytes

@@ -17,7 +17,7 @@ use crate::format::admitted;
 use crate::rules::{Ledger, Memo};
 use crate::{
     Action, Blob, Device, Edit, EditId, GroupId, MemberNo, Nonce, OpenRun, RoleNo, SecretKey,
-    Within,
+    Within, limits,
 };
 
 /// About how many entries one step makes, or rows it reads for nothing.
@@ -93,7 +93,8 @@ pub fn add<L: Ledger>(group: &mut L, more: Vec<Arrears>) -> Result<(), L::Error>
 pub fn nudge(group: GroupId) -> Blob {
     let nobody = Device::root(SecretKey::from_seed(&[0; 32]));
     let edit = Edit {
-        created_us: 0,
+        // An early date would bear out a slow clock, and set the shard's time back.
+        created_us: limits::TIME_MAX,
         nonce: Nonce([0; 8]),
         after: None,
         action: Action::Leave {},

@@ -4,12 +4,12 @@
 //! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
 
 use super::edits::{sort_recalled, waits_for};
-use super::{LineageOf, doubt, is_unlisted, lineage, state, vouching};
+use super::{LineageOf, doubt, guesses, is_unlisted, lineage, state, vouching};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Decided, Ledger, Memo, Twin, private, reset, returning};
 use crate::{
-    Action, Class, Closes, Did, Entry, NamedClosing, OpenRun, Page, PageKey, Permission, Place,
-    Precedent, Retry, RoleSpec, Standing, Wait, limits,
+    Action, Class, Closes, Did, EditId, Entry, NamedClosing, OpenRun, Page, PageKey, Permission,
+    Place, Precedent, Retry, RoleSpec, Standing, Wait, limits,
 };
 
 /// Whoever has one of these can make a closing, or can let someone else.
@@ -57,15 +57,28 @@ pub fn before_run<L: Ledger>(
     let is_closer = devices.iter().any(|it| it.did == run.run.author);
     let has_a_say = !run.group.is_channel()
         && (returns || (is_awaited || is_closer) && !is_revoked(ledger, run)?);
+    let mut reasons = Vec::from_iter(devices.iter().map(|it| (it.did, None)));
+    let mut shown_roles = Vec::new();
     for (id, edit) in run.edits.iter().filter(|_| has_a_say) {
-        let shown = shown_by(ledger, run, &edit.action)?;
+        // A role may have any number of holders, and they are listed once.
+        let role = closing_role(&edit.action);
+        if role.is_some_and(|it| shown_roles.contains(&it)) {
+            continue;
+        }
+        let (shown, guessed) = shown_by(ledger, run, &edit.action)?;
         // A revoked device cannot ask what has survived, and sends it all. That shows nothing lost.
         let may_be_old = rules >= 4 && !shown.is_empty();
         if !(may_be_old && matches!(ledger.decided(id)?, Some(Decided::Saved { .. }))) {
+            let guess = |did| (guessed == Some(did) && did != run.run.author).then_some(*id);
+            reasons.extend(shown.iter().map(|it| (it.did, guess(it.did))));
             devices.extend(shown);
+            shown_roles.extend(role);
         }
     }
     let step = wait_for(ledger, since, with_roots(devices, rules), false)?;
+    if let (SealStep::Waits { awaited, .. }, guesses::SINCE_RULES..) = (&step, rules) {
+        guesses::note_all(ledger, since.epoch, awaited, reasons)?;
+    }
     let is_news = matches!(&step, SealStep::Waits { awaited, .. } if !awaited.is_empty());
     Ok((is_news || begins.is_some()).then_some(step))
 }
@@ -111,7 +124,13 @@ pub fn after_run<L: Ledger>(
     let (after, needs_more) = (seal.after, seal.more && seal.awaited.is_empty());
     let author = run.run.author;
     let (missing, claimed) = (seal.missing.clone(), seal.claimed.clone());
-    let mut awaited = seal.awaited.clone();
+    let (mut awaited, seals_epoch) = (seal.awaited.clone(), seal.epoch);
+    let mut needless = Vec::new();
+    if rules >= guesses::SINCE_RULES {
+        for did in guesses::disproved(ledger, seals_epoch, run)? {
+            needless.extend(awaited.iter().filter(|it| it.did == did));
+        }
+    }
     let mut shut =
         Vec::from_iter((run.edits.iter()).filter_map(|(_, it)| it.action.closes(author)));
     for (_, edit) in &run.edits {
@@ -145,7 +164,7 @@ pub fn after_run<L: Ledger>(
         let step = wait_for(ledger, Place { epoch, seq: after }, devices, true)?;
         return Ok(Some(step));
     }
-    let (mut closings, mut devices) = (Vec::new(), Vec::new());
+    let (mut closings, mut devices) = (Vec::new(), needless);
     for closing in missing {
         let is_met = may_be_met(&closing) && returning::is_met(ledger, &closing, after)?
             || returning::is_replaced_by(ledger, &closing, run)?;
@@ -253,30 +272,33 @@ fn wait_for<L: Ledger>(
 }
 
 /// Who could make a closing, by the evidence of an edit that was lost. That edit may yet wait, or be void.
+/// It also gives the member who is among them only because their role is not back.
 #[expect(clippy::expect_used, reason = "the core's key holds the core")]
 fn shown_by<L: Ledger>(
     ledger: &mut L,
     run: &OpenRun,
     action: &Action,
-) -> Result<Vec<Awaited>, L::Error> {
+) -> Result<(Vec<Awaited>, Option<Did>), L::Error> {
     let did = run.run.author;
     let action = &returning::twins::renamed(ledger, action)?;
     let core = ledger.page(PageKey::Core)?.core();
     let core = core.expect("the core's key holds the core");
+    let mut guessed = None;
     let members = match *action {
         Action::HandOver { member } => vec![member],
         Action::AssignRole { role, member, .. }
             if core.role(&role).is_none_or(|(_, it)| closes(&it.spec)) =>
         {
+            guessed = core.role(&role).is_none().then_some(member);
             vec![member]
         }
         Action::ChangeRole { role, ref spec, .. } if closes(spec) => {
             holders(ledger, |held| held.id == role)?
         }
-        Action::Leave {} => return Ok(Vec::new()),
+        Action::Leave {} => return Ok((Vec::new(), None)),
         ref other => {
             if other.class() == Class::Withdrawal || other.closes(did).is_none() {
-                return Ok(Vec::new());
+                return Ok((Vec::new(), None));
             }
             Vec::new()
         }
@@ -284,7 +306,15 @@ fn shown_by<L: Ledger>(
     let mut devices = devices_of(ledger, &members)?;
     let key = Some(run.run.key);
     devices.push(Awaited { did, key });
-    Ok(devices)
+    Ok((devices, guessed))
+}
+
+/// The role that an action lets make closings.
+fn closing_role(action: &Action) -> Option<EditId> {
+    let Action::ChangeRole { role, spec, .. } = action else {
+        return None;
+    };
+    closes(spec).then_some(*role)
 }
 
 fn recalls_before(action: &Action, epoch: u32) -> bool {

@@ -14,6 +14,7 @@
 
 mod doubt;
 mod edits;
+mod guesses;
 mod host;
 mod lineage;
 mod passing;

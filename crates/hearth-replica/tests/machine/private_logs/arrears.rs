@@ -111,3 +111,16 @@ fn reports_wait_while_a_large_role_that_may_no_longer_hide_is_put_out() {
     it.save(&owner(), [it.empower(all, &[Permission::Pin])]);
     assert_eq!(it.make_up(), 0);
 }
+
+#[test]
+fn under_version_7_a_large_roles_channels_fill_at_once_and_their_entries_are_not_kept_twice() {
+    let mut it = Scene::under(7);
+    let all = it.role("all", 1, &[]);
+    it.admit(1..1101, &[all]);
+    for log in it.channels(all, 2).iter().map(Within::log) {
+        assert_eq!(it.core(log).active, 1101);
+        assert_eq!(it.reader(log).head().unwrap(), 2 + 2 * 1100);
+    }
+    assert_eq!(it.make_up(), 0);
+    assert!(it.most_entries <= 256, "{}", it.most_entries);
+}

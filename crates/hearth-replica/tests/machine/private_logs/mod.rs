@@ -5,6 +5,7 @@ mod guards;
 mod losses;
 
 use hearth_core::page::{Core, Member};
+use hearth_core::rules::RULES_VERSION;
 use hearth_core::{
     Action, Answer, Blob, Content, Device, Edit, EditId, GroupId, Nonce, PageKey, Permission,
     Profile, Reason, RoleSpec, SecretKey, Standing, Within,
@@ -59,6 +60,7 @@ fn reason(answer: Answer) -> Option<Reason> {
 struct Scene {
     node: Node,
     group: GroupId,
+    rules: u16,
     epoch: u32,
     now_us: u64,
     /// The most entries that one command has made.
@@ -67,9 +69,14 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
+        Self::under(RULES_VERSION)
+    }
+
+    fn under(rules: u16) -> Self {
         let mut it = Self {
             node: Node::new(Budget::default()),
             group: GroupId([0; 20]),
+            rules,
             epoch: 1,
             now_us: 1_800_000_000_000_000,
             most_entries: 0,
@@ -111,6 +118,7 @@ impl Scene {
         self.now_us += 1000;
         let (runs, now_ms) = (runs.iter().map(|it| &it[..]), self.now_us / 1000);
         let command = Command::encode_in((self.epoch, self.epoch), now_ms, 100, true, runs);
+        let command = [&self.rules.to_le_bytes(), &command[2..]].concat().into();
         let applied = self.node.apply(2 * self.node.applied as u64 + 1, command);
         self.node.applied += 1;
         let entries = applied.groups.iter().map(|it| it.1.entries().len());

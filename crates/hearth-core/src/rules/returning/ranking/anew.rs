@@ -6,6 +6,7 @@ use serde::Serialize;
 use super::{Contest, Past, SINCE_RULES, Value, pins};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::returning::trail::{Subject, may_lift};
+use crate::rules::seal::vouching;
 use crate::rules::{Ledger, Memo};
 use crate::{Action, Earlier, Edit, EditId, Entry, Origin, Reason};
 
@@ -58,6 +59,11 @@ impl<L: Ledger> Case<'_, L> {
         }
         let mut after = Vec::new();
         for name in named {
+            if self.rules >= vouching::VOUCHERS_SINCE_RULES
+                && !(ranking.past(self.ledger, name.id).map_err(Halt::Storage)?).is_attestable()
+            {
+                continue;
+            }
             after.extend((after.len() < Origin::NAMES && !after.contains(&name)).then_some(name));
         }
         let past = Past {

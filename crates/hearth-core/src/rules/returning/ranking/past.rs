@@ -47,6 +47,11 @@ fn is_unset(flag: &bool) -> bool {
 }
 
 impl Past {
+    /// Whether the host may attest its origin. One that only its author vouches for would become a true proof.
+    pub fn is_attestable(&self) -> bool {
+        !self.is_vouched
+    }
+
     /// What an attestation says of it.
     pub fn origin(self, lineage: &Lineage) -> Origin {
         Origin {
