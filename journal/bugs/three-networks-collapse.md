@@ -1,6 +1,7 @@
 # Relays send their work round nine late nodes without end
 
-**This is not fixed.** A [patch](../experiments/late-company) breaks the loop in a small trial.
+**The loop is gone:** [relays now follow the leads](../relays-follow-leads.md), which gives the fix, its tests and its cost. That has not been run at full size, where earlier patches ended the standstill and still left retractions late.
+The rest of this page is as it was written before that.
 
 ## What happened
 

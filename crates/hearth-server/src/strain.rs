@@ -37,6 +37,8 @@ const SLOW_CLIENTS: (u32, Duration) = (16, Duration::from_secs(1));
 #[derive(Default)]
 pub(crate) struct Strain {
     queue_us: AtomicU64,
+    /// The last measurement, of which that is a slow mean.
+    measured_ms: AtomicU64,
     is_jammed: AtomicBool,
     /// A bit for each of the last handshakes, which is set if it was slow, and when the last was set.
     handshakes: Mutex<(u64, Option<Instant>)>,
@@ -45,6 +47,11 @@ pub(crate) struct Strain {
 impl Strain {
     fn queue_ms(&self) -> f64 {
         self.queue_us.load(Relaxed) as f64 / 1e3
+    }
+
+    /// The shortest queue on the line to any peer just now, which is the one that this node itself causes.
+    pub(crate) fn own_queue(&self) -> Duration {
+        Duration::from_millis(self.measured_ms.load(Relaxed))
     }
 
     pub(crate) fn note_handshake(&self, is_slow: bool) {
@@ -95,6 +102,7 @@ impl Estimate {
     /// Takes the queue that the links between nodes show now, if any is heard.
     pub(crate) fn note(&mut self, now_ms: u64, measured_ms: Option<u64>, strain: &Strain) {
         let span_ms = (now_ms - std::mem::replace(&mut self.noted_ms, now_ms)) as f64;
+        (strain.measured_ms).store(measured_ms.unwrap_or(0), Relaxed);
         let is_brief = self.jammed_ms.is_none_or(|at_ms| now_ms - at_ms < JAM_MS);
         let are_clients_slow = || is_brief && strain.are_clients_slow();
         // A node that has never heard another may be the only one.

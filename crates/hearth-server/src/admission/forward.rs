@@ -308,7 +308,7 @@ impl<'a> Forwarder<'a> {
                 Shipped::note(&mut batch.tickets, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
-                let curable = tempo.curable(late, trip);
+                let curable = tempo.curable(late, self.node.credit.strain.own_queue());
                 (self.window).note_answer(curable, tempo.curable_queue(queued, late), now);
                 if tempo == Tempo::Live {
                     count!("live_answers.all");

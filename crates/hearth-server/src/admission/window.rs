@@ -29,12 +29,13 @@ const DELAY_TARGET: Duration = Duration::from_millis(120);
 const PERIOD: Duration = Duration::from_millis(25);
 
 impl Tempo {
-    /// The part of an answer's lateness that this tempo's window shrinks for, when the links between
-    /// nodes have a round `trip`. A slow disk or an election is no quicker for fewer live edits, which
-    /// would only wait at the gate as well. So for those only a queue on the links counts.
-    pub(super) fn curable(self, late: Duration, trip: Duration) -> Duration {
+    /// The part of an answer's lateness that this tempo's window shrinks for, when this node's own
+    /// network has a `queue`. A slow disk or an election is no quicker for fewer live edits, which
+    /// would only wait at the gate as well. So for those only that queue counts. The round trip to
+    /// some other node says nothing, since a quiet link's includes the wait for a heartbeat.
+    pub(super) fn curable(self, late: Duration, queue: Duration) -> Duration {
         match self {
-            Self::Live => late.min(trip),
+            Self::Live => late.min(queue),
             Self::Backlog => late,
         }
     }

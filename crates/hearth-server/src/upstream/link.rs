@@ -273,8 +273,9 @@ impl Link {
 
     /// A link that is still open has answered its pings.
     fn unanswered(&self) -> Problem {
+        let message = "the server that holds this group is busy; try again in a while";
         match self.is_open() && !self.is_outdated() {
-            true => busy(),
+            true => Problem::busy(message, UNANSWERED_PAUSE_MS),
             false => lost(),
         }
     }
@@ -783,11 +784,6 @@ async fn deliver(
         pump.send(message).await.ok();
     }
     Ok(())
-}
-
-pub(super) fn busy() -> Problem {
-    let message = "the server that holds this group is busy; try again in a while";
-    Problem::busy(message, UNANSWERED_PAUSE_MS)
 }
 
 pub(super) fn lost() -> Problem {

@@ -88,7 +88,7 @@ pub(crate) struct Upstream {
     viewers: Arc<()>,
     vigil: Arc<Vigil>,
     dial_wait: Patience,
-    /// If its last greeting came, the node that this named, or none if it is a relay.
+    /// While it is within reach, the node that its last greeting named, or none if it is a relay.
     greeted: Mutex<Option<Option<u16>>>,
 }
 
@@ -189,7 +189,13 @@ impl Upstream {
         self.passes.check_serial(serial)
     }
 
-    /// Whether the last attempt to connect worked.
+    /// A lane that is being dialled has none.
+    fn has_link(&self) -> bool {
+        let mut slots = self.lanes.iter().filter_map(|it| it.try_lock().ok());
+        slots.any(|slot| matches!(&*slot, Slot::Linked(it) if it.link.is_open()))
+    }
+
+    /// Whether it has greeted this server, and has not been out of reach since.
     pub(crate) fn has_greeted(&self) -> bool {
         self.greeted.lock().is_some()
     }
@@ -197,7 +203,7 @@ impl Upstream {
     /// A new connection, and the greeting that came on it.
     pub(crate) async fn greet(&self) -> Result<(WebSocket, Hello), Problem> {
         hearth_client::count!("upstream_dials");
-        let (began, patience) = (Instant::now(), self.vigil.patience());
+        let patience = self.vigil.patience();
         let mut dial = pin!(self.dial_wait.within(self.dial()));
         let dialled = match timeout(patience, &mut dial).await {
             Ok(dialled) => dialled,
@@ -212,13 +218,15 @@ impl Upstream {
                 *self.greeted.lock() = Some(hello.node);
                 return Ok((socket, hello));
             }
-            // Handshakes stand in a line of their own, so a node that its links have heard meanwhile is only busy.
-            Err(_) if self.vigil.heard() > began + patience => return Err(link::busy()),
             Err(error) => error.to_string(),
         };
-        *self.greeted.lock() = None;
         let before = self.vigil.faulted.lock().replace(Instant::now());
-        self.vigil.give_up();
+        // Handshakes stand in a line of their own, so a node that still has a link may be only busy.
+        if !self.has_link() {
+            hearth_client::count!("upstreams_out_of_reach");
+            *self.greeted.lock() = None;
+            self.vigil.give_up();
+        }
         if before.is_none_or(|at| at.elapsed() > QUIET_LOG) {
             tracing::warn!(upstream = %self.name, cause, "cannot read from a server");
         }

@@ -83,6 +83,24 @@ async fn a_writer_leaves_a_frozen_leader_when_another_takes_its_lead() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_takes_no_new_connection_is_kept_while_it_answers_on_the_old_ones() {
+    let (cluster, _, owner, group) = founded(3).await;
+    eventually("no upstream was forgotten", async || {
+        let (relay, wires) = wired(&cluster).await;
+        let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+        reader.head().await;
+        let (dials, lost) = (count("upstream_dials"), count("upstreams_out_of_reach"));
+        let nowhere = crate::support::free_address();
+        (wires.iter()).for_each(|it| _ = it.server.send_replace(nowhere));
+        let has_dialled = async || (count("upstream_dials") >= dials + 3).then_some(());
+        eventually("the relay has dialled in vain", has_dialled).await;
+        (connect(relay.address()).await.save(&owner.posts(group, 1))).await;
+        (count("upstreams_out_of_reach") == lost).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_feed_keeps_to_the_replicas_though_each_has_failed_it() {
     let (lines, group, outsider, replicas) = with_an_outsider(&Member::new()).await;
     // On a stalled machine all replicas may be cut off for a moment, so it has more than one chance.
