@@ -20,6 +20,7 @@ A replica that finds no text for a revision of a post with files asks the others
 | Put the number of pinned parts into the signed revision. | That changes the edit's format, and does not say which parts. |
 | Keep the list on the shelf of parts, where it would be overwritten. | Eviction, sifting and the counts would all have to know of it. The marks' file is replaced and not overwritten, so a part's hash can stay in a free block, as a text's stays in the log. |
 
-The list is stored every 30 seconds and at a clean stop. It is lost only if every replica that saw the text crashes before that, or is rebuilt from a snapshot.
+The list was at first stored every 30 seconds and at a clean stop, so it was lost if every replica that saw the text crashed before that. It is now stored at once if the post has files there, which costs a few syncs for each such revision:
+`so_it_does_though_the_replicas_that_saw_the_revision_have_crashed`. The verdict does not wait for that. So the list is still lost if all those replicas crash during these syncs, or are rebuilt from snapshots.
 
 The tests are `a_replica_that_misses_an_uncached_revision_keeps_only_the_files_that_it_pins` and `an_uncached_revision_that_pins_other_files_has_the_old_ones_erased`.

@@ -15,10 +15,7 @@ use serde::Serialize;
 use super::intake::{Intake, Meter};
 use super::outflow::{Account, Outflow};
 use super::traffic::Traffic;
-
-/// Descriptors that clients may not take, so that the node can still open its files and links. It keeps
-/// an eighth of them if that is more, since its caches take one for each 8 MiB.
-const SPARE_DESCRIPTORS: u64 = 2048;
+use crate::descriptors::Descriptors;
 
 /// What clients may take of a listener.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,13 +104,10 @@ pub(crate) struct Occupancy {
 
 impl Places {
     pub(super) fn new(limits: &Limits, behind_proxy: bool) -> Arc<Self> {
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-        let descriptors = limit.current.unwrap_or(u64::MAX).min(1 << 20);
-        let spare = SPARE_DESCRIPTORS.clamp(descriptors / 8, descriptors / 2);
         Arc::new(Self {
             per_address: (!behind_proxy).then_some(limits.connections_per_address),
             trusted: limits.trusted_networks.clone(),
-            most: (descriptors - spare) as usize,
+            most: Descriptors::of_process().for_clients() as usize,
             taken: Mutex::default(),
             intake: Intake::new((limits.half_received_mib as usize) << 20),
             outflow: Arc::default(),

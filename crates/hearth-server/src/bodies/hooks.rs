@@ -32,6 +32,7 @@ pub(super) struct Follower<'a> {
     pub(super) departure: &'a Departure,
     pub(super) unwritten: &'a Unwritten,
     pub(super) to_sweep: &'a Notify,
+    pub(super) to_store: &'a Notify,
     is_file_void: &'a AtomicBool,
 }
 
@@ -71,6 +72,7 @@ impl Bodies {
             departure: &self.departure,
             unwritten: &self.unwritten,
             to_sweep: &ward.to_sweep,
+            to_store: &ward.to_store,
             is_file_void: &ward.is_file_void,
         });
     }

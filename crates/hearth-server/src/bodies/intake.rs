@@ -42,8 +42,8 @@ impl Follower<'_> {
                 mark.advance(entry.seq, entry.id);
                 // The sweeper may find the state level just before its last command is followed.
                 let is_level = marks.is_level && !is_cached_revision(self, entry);
+                note_pins(self, &mut marks.pins, entry, &transit);
                 erase_outdated(self, mark, entry, is_level, &transit);
-                note_pins(&mut marks.pins, entry, &transit);
                 if let Effect::Retract { post, .. } = entry.effect {
                     transit.retracted.add((*group, entry.author, post));
                 }
@@ -157,12 +157,18 @@ fn is_cached_revision(cache: &Follower, entry: &Entry) -> bool {
 }
 
 /// Keeps the list of an uncached revision's files, until the post is revised again or retracted.
-fn note_pins(pins: &mut Pins, entry: &Entry, transit: &Waiting) {
+fn note_pins(cache: &Follower, pins: &mut Pins, entry: &Entry, transit: &Waiting) {
     if let Effect::Retract { post, at: Some(_) } = &entry.effect {
         pins.outdate(post, None);
     } else if let Some((post, content)) = entry.content().filter(|it| it.0 != entry.id) {
         match transit.uncached_pins(&entry.id, content) {
-            Some(pinned) => pins.add(post, (entry.seq, entry.id), pinned),
+            Some(pinned) => {
+                pins.add(post, (entry.seq, entry.id), pinned);
+                // A replica that is away may need it, and a crash must not leave nobody to ask.
+                if parts::may_have(cache.parts, &post) {
+                    cache.to_store.notify_one();
+                }
+            }
             None => pins.outdate(&post, Some(entry.seq)),
         }
     }

@@ -96,6 +96,7 @@ pub(crate) use self::synced::Quorum;
 use self::transit::Transit;
 use self::ward::Ward;
 use crate::Config;
+use crate::descriptors::Descriptors;
 use crate::door::Shown;
 use crate::node::orders::IsPurged;
 use crate::node::{Node, Request};
@@ -159,10 +160,10 @@ pub(crate) struct Origin {
 impl Bodies {
     /// It must be called inside the server's runtime, before the node starts.
     pub(crate) fn start(node: &Arc<Node>, config: &Config, turns: Turns) -> io::Result<Arc<Self>> {
-        let descriptors = crate::node::descriptors();
+        let [text_files, part_files] = Descriptors::of_process().for_caches();
         let folder = node.data().folder("bodies")?;
-        let cache = BodyCache::open(folder.clone(), descriptors / 4)?;
-        let parts = BodyCache::open(folder.folder("parts")?, descriptors / 8)?;
+        let cache = BodyCache::open(folder.clone(), text_files)?;
+        let parts = BodyCache::open(folder.folder("parts")?, part_files)?;
         let epoch = CacheEpoch::open(folder.clone(), node.epoch(), node.was_only_restarted)?;
         let (journal, parcels) = Journal::open(&folder)?;
         let transit = Transit::new(journal.clone(), &parcels);

@@ -20,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Bodies;
 use super::marks::{GroupMark, Marks};
@@ -46,6 +46,8 @@ pub(super) struct Ward {
     synced: [Arc<Mutex<Option<Synced>>>; 2],
     pub(super) to_sweep: Notify,
     pub(super) to_mend: Notify,
+    /// Told when the marks have something that no sweep could find again.
+    pub(super) to_store: Notify,
     /// One for each shelf and one for the file, so that a hung disk ties up only a thread for each.
     turns: [Arc<tokio::sync::Mutex<()>>; 3],
     disk: Arc<dyn Disk>,
@@ -91,6 +93,7 @@ impl Ward {
             synced: Default::default(),
             to_sweep: Notify::new(),
             to_mend: Notify::new(),
+            to_store: Notify::new(),
             turns: Default::default(),
             disk,
             stored: Mutex::default(),
@@ -258,7 +261,7 @@ impl Bodies {
         // The shards of a node take turns with its disk.
         let mut pause = STORE_PERIOD.mul_f64(rand::random_range(0.9..1.1));
         loop {
-            tokio::time::sleep(pause).await;
+            timeout(pause, ward.to_store.notified()).await.ok();
             self.store(&ward).await;
             pause = STORE_PERIOD;
         }

@@ -244,6 +244,15 @@ async fn a_revision_whose_text_drops_the_file_has_it_erased_though_that_text_is_
 
 #[tokio::test]
 async fn a_replica_that_misses_an_uncached_revision_keeps_only_the_files_that_it_pins() {
+    misses_an_uncached_revision(Cluster::stop).await;
+}
+
+#[tokio::test]
+async fn so_it_does_though_the_replicas_that_saw_the_revision_have_crashed() {
+    misses_an_uncached_revision(Cluster::kill).await;
+}
+
+async fn misses_an_uncached_revision(end: fn(&mut Cluster, usize)) {
     let (mut cluster, mut client, owner, group) = setting().await;
     let (post, same) = post_with_file(&cluster, &mut client, &owner, group).await;
     let mut client = cluster.connect(1).await;
@@ -269,7 +278,7 @@ async fn a_replica_that_misses_an_uncached_revision_keeps_only_the_files_that_it
             let is_gone = async || given().await.is_none().then_some(());
             eventually("the text has left the node's memory", is_gone).await;
             // The list outlasts a restart.
-            cluster.stop(node);
+            end(&mut cluster, node);
             cluster.start_node(node);
         }
         cluster.start_node(3);

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 
+use super::outage;
 use super::reading::{patiently, readable};
 use super::remade::Remade;
 use super::spent::{self, PAGE_BYTES};
@@ -70,12 +71,13 @@ impl Journal {
         for name in disk.list()? {
             match salt_of(&name).filter(|_| this.file.is_none()) {
                 Some(salt) => {
-                    let (disk, file) = (disk.clone(), patiently(|| disk.open(&name))?);
-                    let (bytes, _) = readable(&*file, file.size_bytes()? as usize);
+                    let (disk, file) = (disk.clone(), patiently(&*disk, || disk.open(&name))?);
+                    let (bytes, _) = readable(&*disk, &*file, file.size_bytes()? as usize);
                     records = this.search(salt, &bytes);
                     this.file = Some(Opened { disk, salt, file });
                 }
                 None if name == disk::DRAFT => _ = spent::destroy(&*disk, &name)?,
+                None if name == outage::PROBE => {}
                 None => tracing::warn!(name, "a file beside the journal is not this node's"),
             }
         }

@@ -25,6 +25,7 @@ mod index;
 mod inventory;
 mod journal;
 mod label;
+mod outage;
 mod reading;
 mod remade;
 mod segment;

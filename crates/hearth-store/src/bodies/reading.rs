@@ -4,26 +4,32 @@ use std::io::{self, ErrorKind};
 use std::thread::sleep;
 use std::time::Duration;
 
+use super::outage;
 use super::spent::PAGE_BYTES;
-use crate::disk::File;
+use crate::disk::{Disk, File};
 
 /// The pauses between tries. The shelf's erasures wait meanwhile.
 const PAUSES_MS: [u64; 3] = [10, 200, 2000];
 
-/// Tries again while the failure may pass.
-pub(super) fn patiently<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    for pause_ms in PAUSES_MS {
-        match read() {
-            Err(error)
-                if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
-            {
-                tracing::warn!(%error, "cannot read a file of bodies; trying again");
-                sleep(Duration::from_millis(pause_ms));
-            }
+/// Tries again while the failure may pass, and for as long as all of `disk` fails.
+pub(super) fn patiently<T>(
+    disk: &dyn Disk,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut pauses = PAUSES_MS.into_iter();
+    loop {
+        let error = match read() {
+            Err(it) if !matches!(it.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => it,
             outcome => return outcome,
+        };
+        tracing::warn!(%error, "cannot read a file of bodies");
+        match pauses.next() {
+            Some(pause_ms) => sleep(Duration::from_millis(pause_ms)),
+            None if outage::wait_out(disk) => {}
+            // An outage may have ended just now.
+            None => return read(),
         }
     }
-    read()
 }
 
 /// A file's first `length` bytes with zeros for the pages that cannot be read, and where the first of those is.
@@ -31,7 +37,7 @@ pub(super) fn patiently<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Resul
     clippy::indexing_slicing,
     reason = "the bound was counted on the same bytes"
 )]
-pub(super) fn readable(file: &dyn File, length: usize) -> (Vec<u8>, usize) {
+pub(super) fn readable(disk: &dyn Disk, file: &dyn File, length: usize) -> (Vec<u8>, usize) {
     let mut bytes = vec![0; length];
     if file.read_at(0, &mut bytes).is_ok() {
         return (bytes, length);
@@ -52,13 +58,13 @@ pub(super) fn readable(file: &dyn File, length: usize) -> (Vec<u8>, usize) {
         });
         outcome
     };
-    patiently(read_rest).ok();
+    patiently(disk, read_rest).ok();
     (bytes, unread.first().copied().unwrap_or(length))
 }
 
 /// The same, up to the first page that cannot be read.
-pub(super) fn readable_start(file: &dyn File, length: usize) -> Vec<u8> {
-    let (mut bytes, sound) = readable(file, length);
+pub(super) fn readable_start(disk: &dyn Disk, file: &dyn File, length: usize) -> Vec<u8> {
+    let (mut bytes, sound) = readable(disk, file, length);
     bytes.truncate(sound);
     bytes
 }

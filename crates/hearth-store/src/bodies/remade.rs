@@ -1,19 +1,21 @@
 //! A cache's folder, which is made again by whatever finds that it was deleted.
 //!
 //! Its open files still have every byte. A failure instead would give them up, or stop the node, before
-//! they were written again.
+//! they were written again. For the same reason it waits out a shortage of descriptors.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use super::outage::with_descriptor;
 use crate::disk::{Disk, File};
 
 pub(super) struct Remade(pub(super) Arc<dyn Disk>);
 
 impl Remade {
     fn in_folder<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let work = || with_descriptor(&work);
         match work() {
-            Err(error) if error.kind() == ErrorKind::NotFound && self.0.remake().is_ok() => work(),
+            Err(error) if error.kind() == ErrorKind::NotFound && self.remake().is_ok() => work(),
             done => done,
         }
     }
@@ -21,7 +23,7 @@ impl Remade {
 
 impl Disk for Remade {
     fn folder(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
-        Ok(Arc::new(Self(self.0.folder(name)?)))
+        Ok(Arc::new(Self(with_descriptor(|| self.0.folder(name))?)))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -37,7 +39,7 @@ impl Disk for Remade {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.0.open(name)
+        with_descriptor(|| self.0.open(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -53,7 +55,7 @@ impl Disk for Remade {
     }
 
     fn remake(&self) -> io::Result<()> {
-        self.0.remake()
+        with_descriptor(|| self.0.remake())
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -28,7 +28,7 @@ impl Shelf {
         let Some((file, written)) = self.written(number) else {
             return Ok(true);
         };
-        let (bytes, readable_bytes) = readable(&*file, written);
+        let (bytes, readable_bytes) = readable(&*self.disk, &*file, written);
         let mut contents = segment::walk(number, &bytes[..readable_bytes]);
         let is_whole = contents.sound == written && contents.torn.is_empty();
         if !is_whole {

@@ -12,7 +12,7 @@ use crate::bodies::closed::Closed;
 use crate::bodies::evicted;
 use crate::bodies::reading::{readable, readable_start};
 use crate::bodies::segment::{self, Contents, LENGTH_BYTES, Record, SEGMENT_BYTES};
-use crate::bodies::spent;
+use crate::bodies::{outage, spent};
 use crate::disk::File;
 
 /// Linux caches a longer write as one larger page, and goes through all of it for each erasure.
@@ -245,7 +245,7 @@ impl Shelf {
             return Ok(true);
         };
         let written = self.with_segment(number, |it| it.written);
-        let mut bytes = readable_start(&*file, written);
+        let mut bytes = readable_start(&*self.disk, &*file, written);
         // What was not written may have left the system's cache, be that a record or its erasure.
         let Contents { live, torn, sound } = segment::walk(number, &bytes);
         let is_erased = |record: &Record| self.state.lock().row_of(record).is_none();
@@ -279,9 +279,10 @@ impl Shelf {
         reason = "the bound was counted on the same bytes"
     )]
     fn evacuate(&self, number: u32) -> io::Result<()> {
+        outage::wait_out(&*self.disk);
         let mut copies = BTreeSet::new();
         if let Some((file, written)) = self.written(number) {
-            let (bytes, _) = readable(&*file, written);
+            let (bytes, _) = readable(&*self.disk, &*file, written);
             for record in self.salvage(number, &bytes) {
                 let mut state = self.state.lock();
                 state.close(number);

@@ -35,10 +35,10 @@ impl Shelf {
         let opened = self.state.lock().opened.remove(&number);
         let file: Arc<dyn File> = match opened {
             Some(file) => file,
-            None => patiently(|| self.disk.open(&number.to_string()))?.into(),
+            None => patiently(&*self.disk, || self.disk.open(&number.to_string()))?.into(),
         };
-        let size_bytes = patiently(|| file.size_bytes())?;
-        let (bytes, readable_bytes) = readable(&*file, bytes_to_walk(size_bytes));
+        let size_bytes = patiently(&*self.disk, || file.size_bytes())?;
+        let (bytes, readable_bytes) = readable(&*self.disk, &*file, bytes_to_walk(size_bytes));
         let Contents {
             live,
             mut torn,

@@ -33,7 +33,7 @@ use super::evicted::{self, Evicted};
 use super::index::{self, Row};
 use super::label::Account;
 use super::segment::{self, Place};
-use super::{Inventory, Label, Usage, debts, spent};
+use super::{Inventory, Label, Usage, debts, outage, spent};
 use crate::disk::Disk;
 
 /// How many rows are changed at a time, since applying waits meanwhile.
@@ -124,7 +124,7 @@ impl Shelf {
                     debts.push((debts::bound_of(&name), name));
                 }
                 (None, None) if name == evicted::NAME => evicted = Evicted::read(&*disk),
-                (None, None) if name == evicted::NEW_NAME => {}
+                (None, None) if name == evicted::NEW_NAME || name == outage::PROBE => {}
                 (None, None) => tracing::warn!(
                     name,
                     "a file among the cached bodies is not this node's; no retraction reaches it"

@@ -72,7 +72,7 @@ impl Shelf {
 
     fn seems_damaged(&self, number: u32) -> bool {
         self.written(number).is_some_and(|(file, written)| {
-            let contents = segment::walk(number, &readable_start(&*file, written));
+            let contents = segment::walk(number, &readable_start(&*self.disk, &*file, written));
             contents.sound < written || !contents.torn.is_empty()
         })
     }

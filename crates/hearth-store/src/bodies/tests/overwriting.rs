@@ -1,9 +1,10 @@
 //! No block that holds a body is freed before it has been overwritten.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 
 use super::*;
 use crate::bodies::Late;
@@ -20,6 +21,8 @@ struct Worn<T> {
     unreadable: Arc<AtomicU64>,
     /// How many of the next opens and reads fail.
     failing: Arc<[AtomicU64; 2]>,
+    /// The number of their error.
+    failure: Arc<AtomicI32>,
     before_next_sync: Arc<Mutex<Option<Interruption>>>,
     /// The fingerprint of a file that cannot be synced.
     unsyncable: Arc<Mutex<Option<u128>>>,
@@ -37,6 +40,7 @@ impl<T> Worn<T> {
             unwritable,
             unreadable,
             failing: self.failing.clone(),
+            failure: self.failure.clone(),
             before_next_sync: self.before_next_sync.clone(),
             unsyncable: self.unsyncable.clone(),
             hang: self.hang.clone(),
@@ -48,7 +52,7 @@ impl<T> Worn<T> {
             return Ok(());
         }
         self.failing[kind].fetch_sub(1, Relaxed);
-        Err(io::Error::other("the volume is away"))
+        Err(io::Error::from_raw_os_error(self.failure.load(Relaxed)))
     }
 }
 
@@ -127,6 +131,7 @@ fn open_worn(disk: &MemoryDisk) -> (Worn<Arc<dyn Disk>>, BodyCache, Arc<Shelf>) 
         unwritable: Arc::new(NO_PAGE.into()),
         unreadable: Arc::new(NO_PAGE.into()),
         failing: Arc::default(),
+        failure: Arc::new(Errno::IO.raw_os_error().into()),
         before_next_sync: Arc::default(),
         unsyncable: Arc::default(),
         hang: Arc::default(),
@@ -249,6 +254,36 @@ fn an_open_or_a_read_that_fails_for_a_moment_has_nothing_overwritten() {
         shelf.settle().unwrap();
         assert!(shelf.get(&post(1)).is_some());
     }
+}
+
+#[test]
+fn an_outage_or_a_shortage_of_descriptors_is_waited_out_and_costs_no_body() {
+    let faults = [(0, Errno::MFILE), (0, Errno::IO), (1, Errno::IO)];
+    let outlast = |(kind, error): (usize, Errno), is_indexed: bool| {
+        let disk = MemoryDisk::default();
+        let (cache, shelf) = open(&disk);
+        shelf.store(label(), &post(1), b"the only copy");
+        shelf.store(label(), &post(2), b"a regret");
+        drop((cache, shelf));
+        let (worn, cache, shelf) = open_worn(&disk);
+        if is_indexed {
+            shelf.settle().unwrap();
+            shelf.close_a_file().unwrap();
+        }
+        worn.failure.store(error.raw_os_error(), Relaxed);
+        worn.failing[kind].store(12, Relaxed);
+        cache.scrub(usize::MAX).unwrap();
+        shelf.erase(&post(2));
+        assert!(shelf.settle().unwrap());
+        worn.failing[kind].store(0, Relaxed);
+        assert_eq!(shelf.get(&post(1)).unwrap(), &b"the only copy"[..]);
+        assert!(!holds(&raw(&disk), b"a regret"));
+    };
+    std::thread::scope(|threads| {
+        for (fault, is_indexed) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            threads.spawn(move || outlast(fault, is_indexed));
+        }
+    });
 }
 
 #[test]
