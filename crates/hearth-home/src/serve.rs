@@ -204,7 +204,9 @@ impl HomeArgs {
         }
         // The port is held until nobody is told to use it.
         drop(announced);
-        Ok(app.driver.save(true).await?)
+        let saved = app.driver.save(true).await;
+        app.search.finish().await;
+        Ok(saved?)
     }
 
     /// What was remembered of the host, changed by what was given.

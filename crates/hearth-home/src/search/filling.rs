@@ -235,7 +235,7 @@ impl Search {
             let given = reply
                 .bodies
                 .into_iter()
-                .map(|it| ((it.uri, Cid::of(&it.bytes)), it.bytes));
+                .map(|it| ((it.uri, Cid::of(&it.bytes)), it));
             let mut given = HashMap::<_, _>::from_iter(given);
             let bodies = posts
                 .iter()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hearth_client::View;
 use hearth_core::page::{Core, PAGE_ROWS};
-use hearth_core::wire::call::{BodyRef, GetBodies};
+use hearth_core::wire::call::{Absent, BodyRef, GetBodies};
 use hearth_core::{Did, Invalid, PageKey, PostAt, Seq, limits, text};
 use tokio::time::{Instant, sleep};
 
@@ -107,7 +107,7 @@ impl Search {
             Some(indexer) => self.find_in_index(indexer, &filter, words, limit + 1).await,
             None => None,
         };
-        let (hits, coverage) =
+        let (hits, mut coverage) =
             indexed.unwrap_or_else(|| (Vec::new(), self.no_coverage(indexer.is_some())));
         let mut hits = BTreeMap::from_iter(hits.into_iter().map(|it| (it.seq, it)));
         if !coverage.complete {
@@ -117,7 +117,9 @@ impl Search {
         let has_more = hits.len() > limit;
         let mut hits = Vec::from_iter(hits.into_values().rev().take(limit));
         let before = hits.last().filter(|_| has_more).map(|it| it.seq);
-        self.drop_refused(visit, indexer, &mut hits).await;
+        let withheld = self.drop_refused(visit, indexer, &mut hits).await;
+        coverage.unavailable = coverage.unavailable.max(withheld);
+        coverage.complete &= withheld == 0;
         visit.view(&mut self.link.lock())?;
         Ok(Found {
             hits,
@@ -286,17 +288,18 @@ impl Search {
     }
 
     /// No entry tells of a purge. So the host is asked for the matches, and those that it refuses leave the
-    /// results and the index.
+    /// results and the index. Returns how many of them are only withheld. A match that has been replaced stays,
+    /// since its new version may match too.
     async fn drop_refused(
         &self,
         visit: Visit<'_>,
         indexer: Option<Arc<Indexer>>,
         hits: &mut Vec<Hit>,
-    ) {
+    ) -> u64 {
         let group = visit.group;
         hits.retain(|it| !self.link.lock().client().is_barred(group, &it.body.uri));
         if hits.is_empty() {
-            return;
+            return 0;
         }
         let question = GetBodies {
             group,
@@ -311,7 +314,10 @@ impl Search {
             .into_iter()
             .filter(|it| !it.stale)
             .flat_map(|it| it.absent);
-        let absent = HashSet::<BodyRef>::from_iter(absent.map(|it| it.body));
+        let absent = Vec::from_iter(absent.filter(|it| it.why != Absent::Replaced));
+        let withheld = absent.iter().filter(|it| it.why == Absent::Withheld);
+        let withheld = withheld.count() as u64;
+        let absent = HashSet::<BodyRef>::from_iter(absent.iter().map(|it| it.body));
         let refused = Vec::from_iter(hits.extract_if(.., |it| absent.contains(&it.body)));
         if let Some(indexer) = indexer.filter(|_| !refused.is_empty()) {
             let forget = indexer.with(move |_, index| {
@@ -320,6 +326,7 @@ impl Search {
             // A failure has the whole index discarded.
             forget.await.ok();
         }
+        withheld
     }
 }
 

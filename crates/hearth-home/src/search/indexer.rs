@@ -3,6 +3,9 @@
 //! The index takes the view's entries in batches, but an erasure at once. Nothing here waits for the host, so no
 //! slow call holds an erasure up. A group with an index is always followed in full, or nothing would tell of one.
 //! If its view is so long without news that it gives up its bodies, the index is discarded too.
+//!
+//! Entries that the view has passed and the index has not, after a jump or a crash, may withdraw any of its texts.
+//! So an index that is behind and cannot fetch them is discarded.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,8 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use hearth_client::View;
-use hearth_core::wire::call::BodyRef;
-use hearth_core::{Blob, GroupId, PostUri, Seq};
+use hearth_core::wire::call::{Body, BodyRef};
+use hearth_core::{GroupId, PostUri, Record, Seq};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -20,11 +23,13 @@ use super::{Folding, blocking};
 use crate::Error;
 use crate::connection::SharedLink;
 use crate::link::{Link, Unindexed};
-use crate::store::index::Index;
+use crate::store::index::{Index, Lack};
 
 /// How often it looks for erasures, and how long other entries wait to share a commit.
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 const BATCH_PERIOD: Duration = Duration::from_secs(60);
+/// How long an index may be behind without gaining, though the host is reached. A retraction is due within 30 seconds.
+const BEHIND_PATIENCE: Duration = Duration::from_secs(20);
 /// An index that nobody has searched for this long is discarded, so that its group can be set aside again.
 const UNUSED_MS: u64 = 7 * 24 * 3_600_000;
 /// How far behind the stored time of the last search may be.
@@ -132,7 +137,7 @@ impl Indexer {
 
     /// Returns once the index is to be discarded.
     pub(super) async fn keep_current(self: &Arc<Self>) -> Result<(), Error> {
-        let mut batch_due = Instant::now();
+        let (mut batch_due, mut gained) = (Instant::now(), (0, Instant::now()));
         while !self.is_ending() {
             let is_batch_due = Instant::now() >= batch_due;
             if is_batch_due {
@@ -143,12 +148,18 @@ impl Indexer {
                     .unindexed(&mut this.link.lock(), index)
                     .is_none_or(|it| it.is_urgent());
                 if is_urgent || is_batch_due {
-                    this.take_in(index)
-                } else {
-                    Ok(())
+                    this.take_in(index)?;
                 }
+                Ok((index.extent.last, this.gap(index) > 0))
             });
-            taken.await?;
+            let (last, is_behind) = taken.await?;
+            if !is_behind || last > gained.0 {
+                gained = (last, Instant::now());
+            } else if self.link.lock().has_failed_to_connect()
+                || gained.1.elapsed() > BEHIND_PATIENCE
+            {
+                self.end();
+            }
             sleep(LOOK_PERIOD).await;
         }
         Ok(())
@@ -212,14 +223,14 @@ impl Indexer {
                 index.apply(&it.entry)?;
                 index.extent.last += u64::from(it.entry.seq == index.extent.last + 1);
                 if let Some(((post, content), bytes)) = it.entry.content().zip(it.body.clone()) {
-                    let (owner, cid) = (it.entry.author, content.cid);
-                    bodies.push((
-                        BodyRef {
-                            uri: PostUri { owner, post },
-                            cid,
-                        },
-                        Some(bytes),
-                    ));
+                    let (owner, cid, uncached) = (it.entry.author, content.cid, false);
+                    let uri = PostUri { owner, post };
+                    let body = Body {
+                        uri,
+                        bytes,
+                        uncached,
+                    };
+                    bodies.push((BodyRef { uri, cid }, Some(body)));
                 }
             }
             erased.iter().try_for_each(|uri| index.forget(uri))?;
@@ -228,22 +239,29 @@ impl Indexer {
         })
     }
 
-    /// Stores the words of bodies that match their hashes, within a change. A post that is barred later has
-    /// its erasure taken in later too, since the index is locked.
+    /// Stores the words of bodies that match their hashes, within a change. No words reach the index in any
+    /// other way. A post that is barred later has its erasure taken in later too, since the index is locked.
     pub(super) fn fill(
         &self,
         index: &mut Index,
-        mut bodies: Vec<(BodyRef, Option<Blob>)>,
+        mut bodies: Vec<(BodyRef, Option<Body>)>,
     ) -> Result<(), Error> {
         {
             let mut link = self.link.lock();
-            for (body, bytes) in &mut bodies {
-                bytes.take_if(|_| link.client().is_barred(self.group, &body.uri));
+            for (version, body) in &mut bodies {
+                body.take_if(|_| link.client().is_barred(self.group, &version.uri));
             }
         }
         let mut folding = Folding::default();
-        for (body, bytes) in bodies {
-            index.fill(body, bytes.map(|it| folding.of_body(&it)).as_deref())?;
+        for (version, body) in bodies {
+            let words = match body {
+                None => Err(Lack::Missing),
+                Some(it) if it.uncached || Record::forbids_caching(&it.bytes) => {
+                    Err(Lack::Uncached)
+                }
+                Some(it) => Ok(folding.of_body(&it.bytes)),
+            };
+            index.fill(version, words.as_deref().map_err(|it| *it))?;
         }
         Ok(())
     }

@@ -90,6 +90,15 @@ impl Search {
         Ok(search)
     }
 
+    /// Has each index take in all that waits, so that none is behind its view at the next start.
+    pub(crate) async fn finish(&self) {
+        let indexers = Vec::from_iter(self.indexers.lock().values().cloned());
+        for indexer in indexers {
+            // One that fails stays behind, and the next start sees that.
+            indexer.with(Indexer::take_in).await.ok();
+        }
+    }
+
     fn path(&self, group: GroupId) -> PathBuf {
         self.room.folder.join(format!("{group}.db"))
     }

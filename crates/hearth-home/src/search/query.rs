@@ -13,6 +13,9 @@ const KNOWN_WORD_BYTES: usize = 64;
 /// A shorter beginning of a word says too little of what it is.
 const ROOT_LETTERS: usize = 3;
 const QUOTES: [char; 6] = ['"', '“', '”', '„', '«', '»'];
+/// The marks that a sentence puts before a word, and after one. Others are part of the word, as in "C++" and ".NET".
+const OPENING_MARKS: &str = "([{<'‘‚‹¿¡「『【《";
+const CLOSING_MARKS: &str = ")]}>'’›.,;:!?。、」』】》،؛؟।";
 
 /// Words, and the values of any `from:` and `in:` among them.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -68,11 +71,15 @@ impl Query {
 
 impl Words {
     pub(crate) fn new(text: &str) -> Self {
-        Self(Vec::from_iter(
-            words_of(&text.replace('\0', " "))
-                .into_iter()
-                .map(Word::new),
-        ))
+        let typed = words_of(&text.replace('\0', " "));
+        let bare = typed.iter().map(|word| {
+            word.trim_start_matches(|it| OPENING_MARKS.contains(it) || QUOTES.contains(&it))
+                .trim_end_matches(|it| CLOSING_MARKS.contains(it) || QUOTES.contains(&it))
+        });
+        let bare = Vec::from_iter(bare.filter(|it| !it.is_empty()).map(String::from));
+        // Marks alone are searched for as they are.
+        let words = if bare.is_empty() { typed } else { bare };
+        Self(words.into_iter().map(Word::new).collect())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -193,6 +200,29 @@ mod tests {
         assert!(
             !finds("running", "rung") && !finds("ponies", "pond") && !finds("hoping", "hopping")
         );
+    }
+
+    #[test]
+    fn the_marks_around_a_word_need_not_be_in_the_post_but_those_of_the_word_must() {
+        let text = "The kiln is where the glaze used to be 窯";
+        for words in [
+            "kiln, glaze.",
+            "where is the kiln ?",
+            "(glazing)…",
+            "“kiln”,",
+            "窯？",
+        ] {
+            assert!(finds(words, text), "{words}");
+        }
+        for (word, other) in [
+            ("C++", "C"),
+            ("C#", "C"),
+            ("50%", "50"),
+            (".NET", "net"),
+            (":)", "a"),
+        ] {
+            assert!(finds(word, word) && !finds(word, other), "{word}");
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, Writer, eventually};
+use crate::harness::{Cli, Dev, Fields, Writer, eventually, slow_link};
 
 fn texts(found: &Value, rows: &str) -> Vec<String> {
     let texts = found.column(rows, "text");
@@ -257,6 +257,112 @@ fn an_index_outlasts_a_restart_and_a_damaged_one_is_made_again() {
         found(&b, group, &["celadon"]),
         ["a new celadon jug", "an old celadon bowl"]
     );
+}
+
+#[test]
+fn an_uncached_text_is_left_out_of_the_index_and_is_counted() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let post = |text| a.ok(&["post", group, "general", text, "--no-cache"]);
+    post("pot olderword");
+    assert_eq!(found(&b, group, &["unrelated"]), [""; 0]);
+    post("pot newerword");
+    a.post(group, "pot plainword");
+    eventually("all are read", || {
+        b.texts(group) == ["pot olderword", "pot newerword", "pot plainword"]
+    });
+
+    let result = b.fresh(&["search", group, "pot", "--all"]);
+    assert_eq!(texts(&result, "posts").len(), 3);
+    assert!(is_indexed(&dev, "home-b", "plainword"));
+    for word in ["olderword", "newerword"] {
+        assert!(dev.files_holding("home-b", word).is_empty(), "{word}");
+    }
+    let coverage = &result["coverage"];
+    assert!(coverage["complete"] == false && coverage["unavailable"] == 2);
+}
+
+#[test]
+fn an_index_of_the_format_that_took_uncached_texts_is_erased_at_a_start() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.go_online("home-b");
+    a.post(group, "oldword");
+    assert_eq!(found(&b, group, &["oldword"]), ["oldword"]);
+    dev.terminate("home-b");
+    let path = b.home.join(format!("search/{group}.db"));
+    let mut bytes = fs::read(&path).unwrap();
+    // This is where SQLite keeps `user_version`.
+    bytes[60..64].copy_from_slice(&1_u32.to_be_bytes());
+    fs::write(&path, bytes).unwrap();
+    dev.restart_offline("home-b");
+    eventually("it is erased", || !is_indexed(&dev, "home-b", "oldword"));
+}
+
+#[test]
+fn a_stop_leaves_the_index_level_with_the_view_and_one_that_stays_behind_is_erased() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.go_online("home-b");
+    let post = &a.post(group, "firstword");
+    assert_eq!(found(&b, group, &["firstword"]), ["firstword"]);
+    // No search follows this one, so it waits for the next batch.
+    a.post(group, "laterword");
+    assert_eq!(b.texts(group), ["firstword", "laterword"]);
+    dev.terminate("home-b");
+    assert!(is_indexed(&dev, "home-b", "laterword"));
+    let path = b.home.join(format!("search/{group}.db"));
+    let earlier = fs::read(&path).unwrap();
+
+    dev.restart("home-b");
+    a.ok(&["revise", post, "oops"]);
+    assert_eq!(b.texts(group), ["oops", "laterword"]);
+    dev.terminate("home-b");
+    assert!(dev.files_holding("home-b", "firstword").is_empty());
+
+    // A crash may leave it so.
+    fs::write(&path, earlier).unwrap();
+    dev.restart_offline("home-b");
+    eventually("it is erased", || {
+        dev.files_holding("home-b", "firstword").is_empty()
+    });
+}
+
+#[test]
+fn a_search_that_lacks_a_post_which_is_being_revised_or_is_withheld_says_so() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let far = slow_link(
+        dev.process("node-1").address.parse().unwrap(),
+        Duration::from_millis(200),
+    );
+    dev.reroute("home-b", far);
+    let post = &a.post(group, "score");
+    eventually("it is found", || found(&b, group, &["score"]) == ["score"]);
+    let is_honest = || {
+        let result = b.ok(&["search", group, "score"]);
+        texts(&result, "posts").len() == 1
+            || result["stale"] == true
+            || result["unshown"] == 1
+            || result["coverage"]["complete"] == false
+    };
+    std::thread::scope(|scope| {
+        let searches = scope.spawn(|| (0..10).all(|_| is_honest()));
+        for number in (0..).take_while(|_| !searches.is_finished()) {
+            a.ok(&["revise", post, &format!("score {number}")]);
+        }
+        assert!(searches.join().unwrap());
+    });
+
+    eventually("the index is whole", || {
+        b.fresh(&["search", group, "score"])["coverage"]["complete"] == true
+    });
+    dev.order("node-1", &["suspend", group]);
+    assert!(is_honest());
 }
 
 #[test]

@@ -103,7 +103,7 @@ impl Index {
     /// How many posts within the extent have no words here, other than those of `hidden` authors.
     pub(crate) fn count_lacking(&self, hidden: &[Did]) -> Result<u64, Error> {
         let sql = "SELECT count(*) FROM posts INDEXED BY lacking
-                   WHERE text < 2 AND text IN (0, 1) AND seq >= ?
+                   WHERE text < 2 AND text IN (-1, 0, 1) AND seq >= ?
                    AND author NOT IN (SELECT value FROM json_each(?))";
         let hidden = format!("{:?}", Vec::from_iter(self.numbers(hidden)?));
         let mut select = self.db.prepare_cached(sql)?;

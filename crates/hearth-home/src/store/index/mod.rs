@@ -28,7 +28,8 @@ use crate::Error;
 use crate::folder::private;
 
 /// A file of another format is discarded. Raise this when the tables, the terms or the folding change.
-const FORMAT: u32 = 1;
+/// One of format 1 may hold uncached texts.
+const FORMAT: u32 = 2;
 const SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA journal_mode = PERSIST;

@@ -11,13 +11,15 @@ use crate::store::{did, execute, rows};
 /// Why a post that may be shown has no words here.
 #[derive(Clone, Copy)]
 pub(crate) enum Lack {
+    /// Its owner forbids others to keep this version, so it is not asked for again.
+    Uncached = -1,
     Unasked = 0,
     /// The host did not give its text.
     Missing = 1,
 }
 
-const HELD: u8 = 2;
-const WITHDRAWN: u8 = 3;
+const HELD: i8 = 2;
+const WITHDRAWN: i8 = 3;
 /// A retraction counts as a hiding by this entry, which nothing follows.
 const FOR_GOOD: Seq = i64::MAX as Seq;
 
@@ -100,7 +102,7 @@ impl Index {
     fn hide(&mut self, place: i64, seq: Seq, on: bool) -> Result<(), Error> {
         let sql = "INSERT INTO posts (place, hiding, text) VALUES (?1, ?2, ?3)
                    ON CONFLICT DO UPDATE SET hiding = ?2, text = ?3 WHERE hiding < ?2";
-        let text = if on { WITHDRAWN } else { Lack::Unasked as u8 };
+        let text = if on { WITHDRAWN } else { Lack::Unasked as i8 };
         let is_new = execute(&self.db, sql, (place, seq, text))? > 0;
         if is_new {
             self.erase_words(place)
@@ -140,7 +142,7 @@ impl Index {
         let sql = "SELECT seq, time_ms, id, did, cid, size FROM posts INDEXED BY lacking
                    CROSS JOIN authors ON number = author
                    WHERE text < 2 AND text = ? AND seq >= ? AND seq < ? ORDER BY seq DESC LIMIT ?";
-        rows(&self.db, sql, (lack as u8, from, before, limit), |row| {
+        rows(&self.db, sql, (lack as i8, from, before, limit), |row| {
             Ok(Lacking {
                 seq: row.get("seq")?,
                 time_ms: row.get("time_ms")?,
@@ -150,17 +152,17 @@ impl Index {
         })
     }
 
-    /// Stores a version's words, or notes that they cannot be had. It does nothing unless the post lacks just
+    /// Stores a version's words, or notes why they are lacking. It does nothing unless the post lacks just
     /// those. It is quickest with the oldest post first.
-    pub(crate) fn fill(&mut self, body: BodyRef, words: Option<&str>) -> Result<(), Error> {
+    pub(crate) fn fill(&mut self, body: BodyRef, words: Result<&str, Lack>) -> Result<(), Error> {
         let sql = "SELECT seq, place, author FROM posts INDEXED BY posts_by_id
                    WHERE id = ? AND cid = ? AND text < 2";
         let read = |row: &Row| Ok((row.get(0)?, row.get(1)?, row.get(2)?));
         let found: Vec<(Seq, i64, i64)> =
             rows(&self.db, sql, (body.uri.post.0, body.cid.0.0), read)?;
         for (seq, place, author) in found {
-            self.set_text(place, words.map_or(Lack::Missing as u8, |_| HELD))?;
-            if let Some(words) = words {
+            self.set_text(place, words.map_or_else(|it| it as i8, |_| HELD))?;
+            if let Ok(words) = words {
                 let sql = "INSERT INTO texts VALUES (?, ?, ?, ?)";
                 execute(&self.db, sql, (seq, place, author, words))?;
                 let sql = "INSERT INTO trigrams (rowid, terms) VALUES (?, ?)";
@@ -179,13 +181,13 @@ impl Index {
                    WHERE id = ? AND did = ? AND text = 2";
         let params = (uri.post.0, uri.owner.as_str());
         for place in rows(&self.db, sql, params, |row| Ok(row.get(0)?))? {
-            self.set_text(place, Lack::Missing as u8)?;
+            self.set_text(place, Lack::Missing as i8)?;
             self.erase_words(place)?;
         }
         Ok(())
     }
 
-    fn set_text(&self, place: i64, text: u8) -> Result<(), Error> {
+    fn set_text(&self, place: i64, text: i8) -> Result<(), Error> {
         execute(
             &self.db,
             "UPDATE posts SET text = ? WHERE place = ?",

@@ -16,7 +16,7 @@ CREATE TABLE posts (
     size INTEGER,
     -- The newest entry that hid it or showed it again. Nothing is newer than a retraction.
     hiding INTEGER NOT NULL DEFAULT 0,
-    -- 0: not asked for, 1: asked for in vain, 2: in `texts`, 3: hidden or retracted.
+    -- -1: uncached, 0: not asked for, 1: asked for in vain, 2: in `texts`, 3: hidden or retracted.
     text INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX posts_by_id ON posts (id);

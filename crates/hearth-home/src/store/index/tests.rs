@@ -57,7 +57,7 @@ fn retraction(seq: Seq, index: u32) -> Entry {
 
 fn fill(index: &mut Index, post: u32, text: &str) -> Result<(), Error> {
     let (uri, cid) = (uri(post), Cid::of(text.as_bytes()));
-    index.fill(BodyRef { uri, cid }, Some(text))
+    index.fill(BodyRef { uri, cid }, Ok(text))
 }
 
 fn found(index: &Index, filter: &Filter, part: &str) -> Vec<u32> {
