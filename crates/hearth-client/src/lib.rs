@@ -89,4 +89,4 @@ pub use self::net::{
 };
 pub use self::outbox::{FAILED_GUARDS, Queued, UNGUARDED, Writing};
 pub use self::signers::{GRACE_MS, Grace};
-pub use self::view::{Changes, PagePool, Unheld, View};
+pub use self::view::{Changes, Directives, PagePool, Unheld, View};

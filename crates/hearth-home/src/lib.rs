@@ -57,5 +57,6 @@ mod writes;
 
 pub use backup::restore;
 pub use client::{Client, Follower};
+pub use driver::ReadDirectives;
 pub use error::Error;
 pub use serve::HomeArgs;

@@ -15,6 +15,7 @@ use hearth_core::{Hash, PublicKey};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::driver::{DirectiveFile, ReadDirectives};
 use crate::folder::{Contact, Folder};
 use crate::home::Home;
 use crate::keys::KeyFiles;
@@ -64,13 +65,16 @@ pub struct HomeArgs {
     /// How many pages a view keeps that nobody has lately asked for. Tests make it small
     #[arg(long, hide = true, value_name = "N")]
     view_pages: Option<usize>,
+    /// The file in which a node keeps the directives that bind this server too. `hearth host` gives it
+    #[arg(long, hide = true, value_name = "FILE")]
+    directives: Option<PathBuf>,
     #[command(flatten)]
     peers: PeerArgs,
 }
 
 impl HomeArgs {
     /// Runs the personal server in `path`, until it is told to stop. The process must end then.
-    pub fn run(self, path: &Path) -> Result<()> {
+    pub fn run(self, path: &Path, read: ReadDirectives) -> Result<()> {
         ensure!(
             self.listen.ip().is_loopback(),
             "the local API has no TLS, so it cannot listen on {}; use a loopback address",
@@ -85,7 +89,8 @@ impl HomeArgs {
         let db = Database::open(&folder.database()).with_context(cannot)?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
-        let served = runtime.block_on(self.serve(&folder, db.clone()));
+        let directives = (self.directives.clone()).map(|it| DirectiveFile::new(it, read));
+        let served = runtime.block_on(self.serve(&folder, db.clone(), directives));
         runtime.block_on(db.halt());
         // A task that is rendering a page outlives a runtime's shutdown, and its next timer would panic.
         // So the tasks, and the claim on the folder, end with the process.
@@ -94,7 +99,12 @@ impl HomeArgs {
     }
 
     #[expect(clippy::indexing_slicing, reason = "there is a listener")]
-    async fn serve(self, folder: &Folder, db: Database) -> Result<()> {
+    async fn serve(
+        self,
+        folder: &Folder,
+        db: Database,
+        mut directives: Option<DirectiveFile>,
+    ) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let listening = web::listen(self.listen, folder.last_contact()).await;
@@ -142,6 +152,10 @@ impl HomeArgs {
             size_bytes: u64::from(self.search_quota) << 20,
         };
         let home = Home::open(db, KeyFiles(folder.keys()), link, reach, index_room).await?;
+        if let Some(file) = &mut directives {
+            let obeyed = home.driver.obey(file).await;
+            obeyed.context("cannot carry out the operator's directives")?;
+        }
         let app = Arc::new(App {
             home,
             site,
@@ -175,6 +189,7 @@ impl HomeArgs {
             served = &mut api => drop(served?),
             ended = tokio::spawn(app.driver.clone().run_link()) => ended?,
             ended = tokio::spawn(app.driver.clone().keep_saving()) => ended?,
+            ended = tokio::spawn(app.driver.clone().keep_obeying(directives)) => ended?,
             ended = tokio::spawn(app.driver.clone().keep_running_errands()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_attesting()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_proving()) => ended?,

@@ -100,7 +100,7 @@ impl Command {
             Self::Host(args) => args.run().map(done),
             Self::Home(args) => {
                 hearth_server::raise_descriptor_limit();
-                options.home().and_then(|home| args.run(&home)).map(done)
+                args.run(&options.home()?, host::read_directives).map(done)
             }
             Self::Server(args) => args.run().map(done),
             Self::Cluster(args) => args.run().map(done),

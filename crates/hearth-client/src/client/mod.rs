@@ -34,6 +34,7 @@ pub struct Client {
     followers: BTreeMap<GroupId, Box<Follower>>,
     /// The bars of the groups that are not followed. The others' are in their views.
     barred: BTreeMap<GroupId, crate::view::Barred>,
+    directives: std::sync::Arc<crate::Directives>,
     /// When followers next have something to do.
     due: BTreeSet<(u64, GroupId)>,
     /// How many followers wait for something that a working server gives at once.
@@ -71,6 +72,7 @@ impl Client {
             session: Session::new(servers, &config),
             followers: BTreeMap::new(),
             barred: BTreeMap::new(),
+            directives: Default::default(),
             due: BTreeSet::new(),
             expectant: 0,
             overdue: 0,
@@ -355,6 +357,7 @@ impl Client {
             self.session.poll_soon();
         }
         (follower.view).set_barred(self.barred.remove(&group).unwrap_or_default());
+        follower.view.obey(&self.directives);
         self.followers.insert(group, follower);
         self.with_follower(group, |_, _| {});
     }

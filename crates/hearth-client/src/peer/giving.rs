@@ -209,7 +209,8 @@ impl<S: Site> Access<'_, S> {
         let (mut carried, mut own, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut answered = ids.len();
         let group = offer.group;
-        self.site.with(|_, cargo| {
+        self.site.with(|client, cargo| {
+            let is_suspended = client.directives().suspend(group);
             for (place, &id) in ids
                 .iter()
                 .enumerate()
@@ -220,6 +221,7 @@ impl<S: Site> Access<'_, S> {
                     break;
                 }
                 match cargo.item(group, id) {
+                    Some(item) if is_suspended && item.body.is_some() => {}
                     Some(item) => {
                         bytes += item.bytes();
                         carried.push((place, item));

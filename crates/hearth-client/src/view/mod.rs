@@ -1,5 +1,6 @@
 //! Part of a group's state, all of it as of one number.
 
+mod barred;
 mod bodies;
 mod history;
 mod pages;
@@ -23,6 +24,8 @@ use hearth_core::{
     PostUri, PublicKey, Seq, limits,
 };
 
+pub(crate) use self::barred::Barred;
+pub use self::barred::Directives;
 pub(crate) use self::bodies::Bodies;
 use self::history::History;
 use self::pages::Pages;
@@ -32,9 +35,6 @@ use self::recent::Recent;
 pub(crate) use self::saved::Rationing;
 use self::unjudged::Unjudged;
 use crate::Applied;
-
-/// The posts that are [barred](crate::Client::bar).
-pub(crate) type Barred = foldhash::HashSet<PostUri>;
 
 /// A view lacks a page that it takes to answer. The answer is then unknown, and never "no": the caller
 /// [fetches](crate::Client::load) the page and waits, or says that it does not know.
@@ -396,7 +396,7 @@ impl View {
 
     /// Takes over these bars. A view that was saved may be older than they are.
     pub(crate) fn set_barred(&mut self, barred: Barred) {
-        barred.iter().for_each(|&post| _ = self.drop_body(post));
+        (barred.retracted.iter()).for_each(|&post| _ = self.drop_body(post));
         self.barred = barred;
     }
 

@@ -2,6 +2,7 @@
 //! to disk (`saving`). The rest ask the host what the events have left open.
 
 mod addresses;
+mod directives;
 mod epoch;
 mod errands;
 mod events;
@@ -11,6 +12,8 @@ mod standing;
 
 use std::sync::{Arc, Weak};
 
+pub(crate) use self::directives::DirectiveFile;
+pub use self::directives::ReadDirectives;
 pub(crate) use self::restoring::restore;
 use crate::connection::SharedLink;
 use crate::store::Database;

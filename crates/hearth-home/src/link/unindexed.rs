@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_client::Applied;
-use hearth_core::{Effect, PostUri, Seq};
+use hearth_core::{EditId, Effect, PostUri, Seq};
 
 use super::News;
 
@@ -15,6 +15,8 @@ pub(crate) struct Unindexed {
     pub(crate) frames: Vec<Arc<[Applied]>>,
     /// The posts that this server knows to be retracted, though the log may not say so.
     pub(crate) erased: Vec<PostUri>,
+    /// Those that its operator has purged.
+    pub(crate) purged: Vec<EditId>,
     size_bytes: usize,
     /// Whether any of it takes words out of the index.
     erases: bool,
@@ -49,6 +51,6 @@ impl Unindexed {
 
     /// Whether it should not wait for more to share its commit.
     pub(crate) fn is_urgent(&self) -> bool {
-        self.erases || self.size_bytes > MOST_BYTES / 16
+        self.erases || !self.purged.is_empty() || self.size_bytes > MOST_BYTES / 16
     }
 }

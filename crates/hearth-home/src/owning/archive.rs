@@ -18,6 +18,7 @@ use crate::api::{
 };
 use crate::link::{Link, Note};
 use crate::members::Member;
+use crate::store::directives;
 use crate::store::edits::{self, DISOWNED, Fate, Stored};
 use crate::store::groups::{self, Membership};
 use crate::store::prepared::Prepared;
@@ -42,21 +43,26 @@ impl Owning {
             Some(name) => Some(self.views.group_named(member, &name).await?),
             None => None,
         };
-        let all = move |db: &_| Ok((recovered::all(db, &did)?, with_records(db, &did)?));
-        let (recovered, all) = self.db.read(all).await?;
-        let is_wanted = |group| only.is_none_or(|only| only.contains_log(&group));
-        let recovered = recovered.iter().filter(|it| is_wanted(it.group));
-        let recovered = recovered.filter_map(|it| {
+        let is_wanted = move |group| only.is_none_or(|only| only.contains_log(&group));
+        let wanted = self.db.read(move |db| {
+            let (mut recovered, mut all) = (recovered::all(db, &did)?, with_records(db, &did)?);
+            recovered.retain(|it| is_wanted(it.group));
+            all.retain(|(stored, _)| is_wanted(stored.group));
+            let texts = (all.iter()).filter_map(|it| Some((it.0.group, it.1.as_ref()?)));
+            for (group, record) in texts.chain(recovered.iter().map(|it| (it.group, &it.record))) {
+                directives::ensure_given(db, group, &record.uri)?;
+            }
+            Ok((recovered, all))
+        });
+        let (recovered, all) = wanted.await?;
+        let recovered = recovered.iter().filter_map(|it| {
             Some(OwnRecord {
                 text: text_of(&it.record.bytes)?,
                 cid: Cid::of(&it.record.bytes),
                 edit: EditState::recovered(it),
             })
         });
-        let wanted = all
-            .into_iter()
-            .filter(|(stored, _)| is_wanted(stored.group));
-        let records = wanted.filter_map(|(stored, record)| {
+        let records = all.into_iter().filter_map(|(stored, record)| {
             Some(OwnRecord {
                 text: text_of(&record?.bytes)?,
                 cid: stored.edit.action.content()?.cid,
@@ -129,6 +135,7 @@ impl Owning {
                     let next = Some(place);
                     return Ok(Archive { items, next });
                 }
+                directives::ensure_given(db, it.group, &it.record.uri)?;
                 let parts = records::parts(db, it.group, &it.record)?;
                 place = place_of(&it);
                 bytes += it.record.bytes.len() + parts.iter().map(|it| it.len()).sum::<usize>();
@@ -561,6 +568,9 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
         records::is_retracted(db, stored.group, &uri)
     })?;
     let record = (!bare).then(|| stored.record(db)).transpose()?.flatten();
+    if let Some(record) = &record {
+        directives::ensure_given(db, stored.group, &record.uri)?;
+    }
     let parts = stored.parts(db, record.as_ref())?;
     let private = stored.is_private && stored.seq().is_none();
     let guards = stored.seq().map_or(stored.guards, |_| Vec::new());

@@ -52,7 +52,9 @@ impl Resident {
                                 ..it
                             })
                         };
-                        recovered::get(db, &did, edit)?.map(with_parts).transpose()
+                        recovered::get_own(db, &did, edit)?
+                            .map(with_parts)
+                            .transpose()
                     });
                     session.send(&whole.await.map_err(io::Error::from)?).await?;
                 } else if let Some(it) = session.receive_long::<Option<Recovered>>().await? {

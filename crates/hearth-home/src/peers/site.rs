@@ -141,6 +141,13 @@ impl Site for Resident {
                 }
                 batch.answered += 1;
                 if let Some(stored) = edits::get(db, id)?.filter(|it| it.author == did) {
+                    // Without its text it would pass for erased. It is asked for again at a later meeting.
+                    if let Some(uri) = stored.uri().filter(|_| !bare)
+                        && crate::store::directives::withhold(db, stored.group, &uri)?
+                        && stored.record(db)?.is_some()
+                    {
+                        continue;
+                    }
                     let stored = stored.unchainable_by(&device);
                     let withheld = stored.withheld || in_doubt.contains(&stored.group);
                     let mut item = whole_item(db, stored, bare)?;

@@ -16,6 +16,7 @@ use super::{Folding, Query, Search, Words, blocking};
 use crate::Error;
 use crate::api::{Coverage, FoundPosts, SearchPosts};
 use crate::members::Member;
+use crate::store::directives;
 use crate::store::index::{Filter, Hit};
 use crate::views::{CONFIRM_PATIENCE, Visit, channel_in};
 
@@ -98,6 +99,11 @@ impl Search {
         before: Option<Seq>,
         limit: usize,
     ) -> Result<Found, Error> {
+        // The index keeps a suspended group's words, and even a count of matches would tell of them.
+        if self.link.lock().client().directives().suspend(visit.group) {
+            visit.view(&mut self.link.lock())?;
+            return Err(directives::refusal());
+        }
         let filter = Filter {
             before,
             ..self.filter(visit, query).await?

@@ -205,14 +205,19 @@ impl Indexer {
             .searched()
             .map(|it| now_ms.saturating_sub(it.elapsed().as_millis() as u64));
         let used_ms = searched_ms.unwrap_or(index.extent.used_ms);
-        let Some(Unindexed { frames, erased, .. }) =
-            waiting.filter(|_| now_ms.abs_diff(used_ms) < UNUSED_MS)
+        let Some(Unindexed {
+            frames,
+            erased,
+            purged,
+            ..
+        }) = waiting.filter(|_| now_ms.abs_diff(used_ms) < UNUSED_MS)
         else {
             self.end();
             return Ok(());
         };
         if frames.is_empty()
             && erased.is_empty()
+            && purged.is_empty()
             && used_ms.abs_diff(index.extent.used_ms) < USED_SLACK_MS
         {
             return Ok(());
@@ -234,6 +239,7 @@ impl Indexer {
                 }
             }
             erased.iter().try_for_each(|uri| index.forget(uri))?;
+            purged.iter().try_for_each(|post| index.purge(post))?;
             index.extent.used_ms = used_ms;
             self.fill(index, bodies)
         })

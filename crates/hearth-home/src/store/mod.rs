@@ -13,6 +13,7 @@ mod committing;
 pub(crate) mod complaints;
 pub(crate) mod copies;
 mod database;
+pub(crate) mod directives;
 pub(crate) mod edits;
 pub(crate) mod false_epochs;
 pub(crate) mod forgotten;

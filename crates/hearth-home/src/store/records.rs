@@ -1,4 +1,4 @@
-//! The members' own records. Only a retraction erases one, never a rejection or a ban.
+//! The members' own records. Only a retraction or a [purge](directives) erases one, never a rejection or a ban.
 //!
 //! A record is kept and found by (group, owner, post, CID), never by its CID alone. Retracting
 //! leaves a tombstone, so that an old export cannot bring the text back.
@@ -10,24 +10,29 @@ use hearth_core::wire::call::{Body, BodyRef};
 use hearth_core::{Blob, Cid, Did, EditId, GroupId, PostUri, Reason, Record};
 use rusqlite::Connection;
 
-use super::{closings, execute, resends, restored, retractions, rows, slots};
+use super::edits::Stored;
+use super::{closings, directives, execute, resends, restored, retractions, rows, slots};
 use crate::Error;
 
 /// Run at every start. The view `retracted` has the tombstones that are not void.
 pub(super) fn watch() -> String {
     format!(
-        "CREATE TEMP VIEW retracted AS SELECT post, owner, grp FROM tombstones AS t
+        "{} CREATE TEMP VIEW retracted AS SELECT post, owner, grp FROM tombstones AS t
          WHERE firm OR (SELECT min(reason IS {revoked}) FROM edits INDEXED BY edits_by_post
              WHERE post = t.post AND author = t.owner AND grp = t.grp AND withdraws
                  AND refusal IS NULL) IS NOT 1",
+        directives::TABLES,
         revoked = Reason::KeyRevoked as u8
     )
 }
 
-/// Stores a record or a part, unless it is here already or its post is retracted. A tombstone whose
+/// Stores a record or a part, unless it is here already or its post is retracted or purged. A tombstone whose
 /// retraction does not count is lifted, so that a later one erases the post afresh.
 pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Error> {
     let (uri, cid) = (body.uri, Cid::of(&body.bytes));
+    if directives::is_purged(db, &uri.post)? {
+        return Ok(());
+    }
     let sql = "SELECT 1 FROM tombstones WHERE post = ? AND owner = ? AND grp = ?";
     if db.prepare_cached(sql)?.exists(key(group, &uri))? {
         if retractions::counts(db, &(group, uri))? {
@@ -47,6 +52,7 @@ pub(crate) fn put(db: &Connection, group: GroupId, body: &Body) -> Result<(), Er
 }
 
 /// One version of one post. It may have been written for a sending whose [twin](resends::twins) that is.
+/// It is for sending to the host. What goes to anyone else must pass the [directives] too.
 pub(crate) fn get(db: &Connection, group: GroupId, at: &BodyRef) -> Result<Option<Body>, Error> {
     let filed = get_as_filed(db, group, at)?;
     if filed.is_some() || is_retracted(db, group, &at.uri)? {
@@ -86,6 +92,26 @@ pub(crate) fn any_uncached(db: &Connection) -> Result<bool, Error> {
     Ok(!rows(db, sql, (), |_| Ok(()))?.is_empty())
 }
 
+/// One version of one post, if its owner may see it.
+pub(crate) fn get_own(
+    db: &Connection,
+    group: GroupId,
+    at: &BodyRef,
+) -> Result<Option<Body>, Error> {
+    match directives::withhold(db, group, &at.uri)? {
+        true => Ok(None),
+        false => get(db, group, at),
+    }
+}
+
+/// The same for the record that an edit pins. One that has yet to be saved is nothing that the host may not host.
+pub(crate) fn own_of(db: &Connection, edit: &Stored) -> Result<Option<Body>, Error> {
+    match edit.uri().filter(|_| edit.seq().is_some()) {
+        Some(uri) if directives::withhold(db, edit.group, &uri)? => Ok(None),
+        _ => edit.record(db),
+    }
+}
+
 /// One version of one post, if others may see it.
 pub(crate) fn get_shown(
     db: &Connection,
@@ -96,7 +122,7 @@ pub(crate) fn get_shown(
         return Ok(None);
     }
     let is_withheld = closings::withhold(db, group)? || super::unmet::withholds(db, &at.uri)?;
-    Ok(get(db, group, at)?.filter(|_| !is_withheld))
+    Ok(get_own(db, group, at)?.filter(|_| !is_withheld))
 }
 
 /// Those of these versions that are here, and that others may see.

@@ -10,7 +10,7 @@ use hearth_core::{
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::{execute, records, rooms, rows};
+use super::{directives, execute, records, rooms, rows};
 use crate::Error;
 
 /// One version of a post.
@@ -99,6 +99,18 @@ pub(crate) fn next(
 /// The same for the one that an edit made.
 pub(crate) fn get(db: &Connection, owner: &Did, edit: EditId) -> Result<Option<Recovered>, Error> {
     first(db, owner, "made_by = ?", Some(edit))
+}
+
+/// The same, if its owner may see it.
+pub(crate) fn get_own(
+    db: &Connection,
+    owner: &Did,
+    edit: EditId,
+) -> Result<Option<Recovered>, Error> {
+    match get(db, owner, edit)? {
+        Some(it) if directives::withhold(db, it.group, &it.record.uri)? => Ok(None),
+        found => Ok(found),
+    }
 }
 
 fn first(

@@ -3,7 +3,7 @@
 use hearth_core::{Did, EditId, GroupId};
 use rusqlite::Connection;
 
-use super::{edits, recovered};
+use super::{directives, edits, records, recovered};
 use crate::Error;
 
 /// Run at every start. The count is never on disk.
@@ -50,7 +50,7 @@ pub(crate) fn with_records(
         }
         last = Some(place);
         for stored in edits::select(db, "WHERE place = ?", [place])? {
-            let own = stored.record(db)?;
+            let own = records::own_of(db, &stored)?;
             match own.is_some_and(|own| *own.bytes == version || fit(&own.bytes)) {
                 true if skipped < skip => skipped += 1,
                 true => found.push(stored.id()),
@@ -59,13 +59,17 @@ pub(crate) fn with_records(
         }
     }
     if found.len() < limit {
-        let all = recovered::all(db, author)?.into_iter().rev();
-        let fitting =
-            all.filter(|it| group.is_none_or(|only| only == it.group) && fit(&it.record.bytes));
-        let page = fitting
-            .skip((skip - skipped) as usize)
-            .take(limit - found.len());
-        found.extend(page.map(|it| it.edit));
+        let mut fitting = Vec::new();
+        for it in recovered::all(db, author)?.into_iter().rev() {
+            if group.is_none_or(|only| only == it.group)
+                && fit(&it.record.bytes)
+                && !directives::withhold(db, it.group, &it.record.uri)?
+            {
+                fitting.push(it.edit);
+            }
+        }
+        let page = fitting.into_iter().skip((skip - skipped) as usize);
+        found.extend(page.take(limit - found.len()));
     }
     Ok(found)
 }

@@ -17,7 +17,7 @@ use crate::link::Link;
 use crate::link::{Download, Parts};
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
-use crate::store::{records, recovered};
+use crate::store::{directives, records, recovered};
 
 /// Parts that are asked for at once. Their owner goes on sending those that miss a reply.
 const BATCH: RangeInclusive<usize> = 1..=8;
@@ -164,6 +164,9 @@ impl Views {
                     _ => return Ok(None),
                 },
             };
+            if may_be_saved {
+                directives::ensure_given(db, group, &uri)?;
+            }
             let attachment = nth(Record::read(&record.bytes), file)?;
             let part =
                 |&cid| records::get(db, group, &BodyRef { uri, cid })?.ok_or_else(unavailable);
@@ -191,7 +194,7 @@ impl Views {
         self.link.until(self.fetch_deadline(visit), settled).await;
         let (post, body) = current(visit, &mut self.link.lock(), at, uri)?;
         let get = match uri.owner == visit.member.did {
-            true => records::get,
+            true => records::get_own,
             false if self.link.lock().shows_records(group, uri.owner) => records::get_shown,
             false => |_: &_, _, _: &_| Ok(None),
         };
@@ -274,12 +277,14 @@ fn current(
     uri: PostUri,
 ) -> Result<(BodyRef, Option<Blob>), Error> {
     let is_barred = link.client().is_barred(visit.group, &uri);
+    let is_withheld = link.client().directives().withhold(visit.group, &uri.post);
     let post = visit.view(link)?.0.post(at).map_err(|_| unavailable())?;
     let post = post
         .filter(|post| post.uri == uri)
         .ok_or_else(unavailable)?;
     match post.status {
         PostStatus::Retracted => Err(retracted()),
+        _ if is_withheld => Err(directives::refusal()),
         _ if is_barred => Err(retracted()),
         PostStatus::Hidden => Err(hidden()),
         // What is withheld from the group is withheld from its author's housemates too.

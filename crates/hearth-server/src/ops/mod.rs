@@ -7,6 +7,7 @@ pub mod admin;
 pub(crate) mod backup;
 pub mod cluster;
 pub mod commands;
+pub mod directives;
 mod drafting;
 pub(crate) mod founding;
 pub(crate) mod going_on;

@@ -40,6 +40,7 @@ pub(crate) use self::child::end_with_parent;
 use self::community::Community;
 use self::domain::Domain;
 use self::node::Node;
+pub(crate) use self::node::read_directives;
 use self::proxy::{Certificates, Proxy};
 use crate::process::stop_signal;
 
@@ -121,6 +122,7 @@ impl HostArgs {
         home_command.arg("--home").arg(&home_folder);
         home_command.arg(format!("--server=ws://{}", node.config().listen));
         home_command.arg(format!("--web-origin={}", self.domain.url("https")));
+        home_command.arg("--directives").arg(node.directives_file());
         home_command.args(&self.home_options);
         let mut home = Child::new("the personal server", home_command);
         let mut server = Child::new("the node", node.command()?);

@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hearth_client::Directives;
 use hearth_core::Did;
 use hearth_server::Config;
 use hearth_server::ops::admin::AdminArgs;
 use hearth_server::ops::cluster::Addresses;
+use hearth_server::ops::directives::{self, Order};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::process::Command;
@@ -115,6 +117,12 @@ impl Node {
         &self.config
     }
 
+    /// Where it keeps the operator's directives, which bind the personal server too.
+    pub(super) fn directives_file(&self) -> PathBuf {
+        let credentials = config_file(&self.folder).with_file_name(&self.config.credentials);
+        directives::file_in(&credentials)
+    }
+
     /// The address that clients are told.
     pub(super) fn url(&self) -> String {
         self.domain.url("wss")
@@ -176,6 +184,23 @@ impl Node {
         }
         Ok(())
     }
+}
+
+/// Those of the directives in a node's file that are about texts.
+pub(crate) fn read_directives(file: &Path) -> Result<Directives> {
+    let mut found = Directives::default();
+    for order in directives::read(file)? {
+        match order {
+            Order::Suspend(group) => _ = found.suspended.insert(group),
+            Order::Purge(log, post) => _ = found.purged.insert(post, log),
+            Order::Resume(_)
+            | Order::RevokeRelay(_)
+            | Order::ReplaceKey(_)
+            | Order::RemoveNode(..)
+            | Order::LostProofs { .. } => {}
+        }
+    }
+    Ok(found)
 }
 
 fn config_file(folder: &Path) -> PathBuf {

@@ -193,6 +193,17 @@ impl Cargo {
         }
     }
 
+    /// Erases every version of each purged post.
+    pub fn purge(&mut self, directives: &crate::Directives) {
+        for hold in self.holds.values_mut() {
+            let posts = hold.by_post.iter().map(|it| it.0);
+            let purged = posts.filter(|it| directives.purged.contains_key(&it.post));
+            for uri in Vec::from_iter(purged) {
+                hold.erase(uri, |_, _| true);
+            }
+        }
+    }
+
     /// Lets go of an edit, which the server now sends as one of its own.
     pub fn discard(&mut self, group: GroupId, id: EditId) {
         if let Some(hold) = self.holds.get_mut(&group) {

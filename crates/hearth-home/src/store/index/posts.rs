@@ -176,10 +176,19 @@ impl Index {
 
     /// Erases a post's words though no entry says so. They may be fetched again.
     pub(crate) fn forget(&mut self, uri: &PostUri) -> Result<(), Error> {
+        self.forget_by(&uri.post, Some(&uri.owner))
+    }
+
+    /// The same, whoever owns it.
+    pub(crate) fn purge(&mut self, post: &EditId) -> Result<(), Error> {
+        self.forget_by(post, None)
+    }
+
+    fn forget_by(&mut self, post: &EditId, owner: Option<&Did>) -> Result<(), Error> {
         let sql =
             "SELECT place FROM posts INDEXED BY posts_by_id CROSS JOIN authors ON number = author
-                   WHERE id = ? AND did = ? AND text = 2";
-        let params = (uri.post.0, uri.owner.as_str());
+                   WHERE id = ? AND did = coalesce(?, did) AND text = 2";
+        let params = (post.0, owner.map(Did::as_str));
         for place in rows(&self.db, sql, params, |row| Ok(row.get(0)?))? {
             self.set_text(place, Lack::Missing as i8)?;
             self.erase_words(place)?;

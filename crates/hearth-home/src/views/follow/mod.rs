@@ -185,8 +185,13 @@ fn look_at(link: &mut Link, group: GroupId) -> Option<marks::Look> {
 
 fn withdrawn_after(link: &mut Link, group: GroupId, place: Place) -> Withdrawals {
     let is_known = link.client().view(group).and_then(View::epoch) == Some(place.epoch);
-    let followed = link.followed(group).filter(|_| is_known);
-    let listed = followed.and_then(|it| it.withdrawn_after(place));
+    let directives = link.client().directives().clone();
+    let followed = (link.followed(group)).filter(|_| is_known && !directives.suspend(group));
+    let mut listed = followed.and_then(|it| it.withdrawn_after(place));
+    if let Some(listed) = &mut listed {
+        let purged = directives.purged_in(group);
+        (listed.withdrawn).extend(purged.map(crate::api::Withdrawal::Hidden));
+    }
     listed.unwrap_or_else(|| Withdrawals::unknown(place.epoch))
 }
 

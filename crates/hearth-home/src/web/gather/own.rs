@@ -245,7 +245,7 @@ impl Look<'_> {
             .await?;
         let same = ids.clone();
         let get_recovered = move |db: &_| {
-            let get = |id| recovered::get(db, &did, id).transpose();
+            let get = |id| recovered::get_own(db, &did, id).transpose();
             same.into_iter().filter_map(get).collect()
         };
         let recovered: Vec<_> = self.app.db.read(get_recovered).await?;
@@ -273,7 +273,7 @@ impl Look<'_> {
                 };
                 Ok((
                     resent.is_some(),
-                    stored.record(db)?,
+                    records::own_of(db, &stored)?,
                     web::is_dismissed(db, stored.id())?,
                     web::is_replaced(db, stored.id())?,
                     stored,

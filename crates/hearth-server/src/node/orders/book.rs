@@ -66,12 +66,17 @@ impl Addressed {
 
 /// The orders at `path`, which are none if there is no such file.
 pub(crate) fn load(path: &Path, host: PublicKey) -> Result<OrderBook> {
-    Ok(read(path, host)?.0)
+    Ok(read(path, Some(host))?.0)
+}
+
+/// The same, whichever cluster they are for.
+pub(crate) fn load_any(path: &Path) -> Result<OrderBook> {
+    Ok(read(path, None)?.0)
 }
 
 /// The same, for whoever writes that file. It gives one of an earlier release its digest, if it can.
 pub(crate) fn take_over(path: &Path, host: PublicKey) -> Result<OrderBook> {
-    let (book, lacks_digest) = read(path, host)?;
+    let (book, lacks_digest) = read(path, Some(host))?;
     if lacks_digest && let Err(error) = save(path, host, book.clone()) {
         tracing::warn!("{error:#}");
     }
@@ -80,7 +85,7 @@ pub(crate) fn take_over(path: &Path, host: PublicKey) -> Result<OrderBook> {
 
 /// The same, for a file that other processes may be adding to.
 pub(crate) fn upgrade(path: &Path, host: PublicKey) -> Result<OrderBook> {
-    let (book, lacks_digest) = read(path, host)?;
+    let (book, lacks_digest) = read(path, Some(host))?;
     match lacks_digest.then(|| files::lock_folder_of(path)) {
         Some(Ok(_lock)) => take_over(path, host),
         _ => Ok(book),
@@ -88,12 +93,12 @@ pub(crate) fn upgrade(path: &Path, host: PublicKey) -> Result<OrderBook> {
 }
 
 /// The orders, and whether their file lacks a digest.
-fn read(path: &Path, host: PublicKey) -> Result<(OrderBook, bool)> {
+fn read(path: &Path, host: Option<PublicKey>) -> Result<(OrderBook, bool)> {
     let read = || match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Default::default()),
         bytes => {
             let file: Addressed = serde_json::from_slice(&bytes?).context(DAMAGED)?;
-            let lacks_digest = file.digest.is_none();
+            let (host, lacks_digest) = (host.unwrap_or(file.host), file.digest.is_none());
             file.open(host).map(|book| (book, lacks_digest))
         }
     };

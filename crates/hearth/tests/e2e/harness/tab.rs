@@ -19,6 +19,23 @@ impl Tab {
     pub(crate) fn open(member: &Cli) -> Self {
         let link = member.ok(&["web"]).text("link");
         let (origin, key) = link.split_once("/#key=").unwrap();
+        Self::sign_in(origin, key)
+    }
+
+    /// The same at the server's own port, where its links lead to a proxy.
+    pub(crate) fn open_past_proxy(member: &Cli) -> Self {
+        let link = member.ok(&["web"]).text("link");
+        let contact = std::fs::read(member.home.join("api.json")).unwrap();
+        let address = serde_json::from_slice::<Value>(&contact)
+            .unwrap()
+            .text("address");
+        Self::sign_in(
+            &format!("http://{address}"),
+            link.split_once("/#key=").unwrap().1,
+        )
+    }
+
+    fn sign_in(origin: &str, key: &str) -> Self {
         let request = agent().post(format!("{origin}/sign-in"));
         let reply = request.header("origin", origin).send(key).unwrap();
         let reply: Value = serde_json::from_reader(reply.into_body().into_reader()).unwrap();

@@ -2,6 +2,7 @@
 
 mod acme;
 mod community;
+mod directives;
 mod losses;
 mod page;
 
