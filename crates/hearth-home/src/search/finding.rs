@@ -1,5 +1,6 @@
 //! Finding the posts that match a query, for one member.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +9,12 @@ use hearth_client::View;
 use hearth_core::page::{Core, PAGE_ROWS};
 use hearth_core::wire::call::{Absent, BodyRef, GetBodies};
 use hearth_core::{Did, Invalid, PageKey, PostAt, Seq, limits, text};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::filling::is_full;
 use super::indexer::Indexer;
+use super::meanwhile::Meanwhile;
 use super::{Folding, Query, Search, Words, blocking};
 use crate::Error;
 use crate::api::{Coverage, FoundPosts, SearchPosts};
@@ -64,30 +67,51 @@ impl Search {
             }
         }
         let limit = (request.limit as usize).clamp(1, limits::CALL_ITEMS);
-        let found = self.find(visit, &query, request.before, limit).await?;
-        let places = Vec::from_iter(found.hits.iter().map(|it| it.at));
-        let (as_of, shown) = self.views.posts_at(visit, &places).await?;
+        let meanwhile = Mutex::new(Meanwhile::begin(&mut self.link.lock(), visit)?);
+        let filter = self.filter(visit, &query, request.before).await?;
+        let (words, only) = (&query.words, filter.clone());
+        let mut found = self.find_by(visit, only, words, limit).await?;
+        let choose = || {
+            let (late, known) = meanwhile.lock().places(&filter, words);
+            let hits = Vec::from_iter(found.hits.iter().map(|it| it.at));
+            let mut seen = BTreeSet::from_iter(hits.iter().copied());
+            let late = Vec::from_iter(late.into_iter().filter(|at| seen.insert(*at)));
+            let count = late.len();
+            ([late, hits].concat(), (count, known))
+        };
+        let (mut as_of, shown, (late, known)) = self.views.posts_chosen(visit, choose).await?;
+        as_of.stale |= found.coverage.complete && (known < as_of.seq || shown.len() < late);
 
         // One answer has room for only so many posts. The rest begin the next page.
-        let cut = found.hits.get(shown.len()).map(|it| it.seq + 1);
+        let cut = found.hits.get(shown.len().saturating_sub(late));
+        let mut before = cut.map(|it| it.seq + 1).or(found.before);
         let (mut posts, mut unshown, mut folding) = (Vec::new(), 0, Folding::default());
-        for post in shown {
+        for (row, post) in shown.into_iter().enumerate() {
             match post {
+                Some(it) if !filter.admits(it.post.seq, &it.post.author) => {}
+                Some(it) if Some(it.post.seq) < before || it.post.is_withdrawn() => {}
                 Some(it) if it.post.is_available() => {
-                    let is_match = query.words.are_in(&folding.of(it.post.texts()));
+                    let is_match = words.are_in(&folding.of(it.post.texts()));
                     posts.extend(is_match.then_some(it));
                 }
-                Some(it) if it.post.is_withdrawn() => {}
+                _ if row < late => {
+                    found.coverage.unavailable += 1;
+                    found.coverage.complete = false;
+                }
                 _ => unshown += 1,
             }
         }
-        let (before, coverage) = (cut.or(found.before), found.coverage);
+        posts.sort_by_key(|it| Reverse(it.post.seq));
+        if let Some(next) = posts.get(limit) {
+            before = Some(next.post.seq + 1);
+            posts.truncate(limit);
+        }
         Ok(FoundPosts {
             as_of,
             posts,
             before,
             unshown,
-            coverage,
+            coverage: found.coverage,
         })
     }
 
@@ -99,16 +123,22 @@ impl Search {
         before: Option<Seq>,
         limit: usize,
     ) -> Result<Found, Error> {
+        let filter = self.filter(visit, query, before).await?;
+        self.find_by(visit, filter, &query.words, limit).await
+    }
+
+    async fn find_by(
+        self: &Arc<Self>,
+        visit: Visit<'_>,
+        filter: Filter,
+        words: &Words,
+        limit: usize,
+    ) -> Result<Found, Error> {
         // The index keeps a suspended group's words, and even a count of matches would tell of them.
         if self.link.lock().client().directives().suspend(visit.group) {
-            visit.view(&mut self.link.lock())?;
             return Err(directives::refusal());
         }
-        let filter = Filter {
-            before,
-            ..self.filter(visit, query).await?
-        };
-        let (indexer, words) = (self.indexer(visit.group), &query.words);
+        let indexer = self.indexer(visit.group);
         let indexed = match &indexer {
             Some(indexer) => self.find_in_index(indexer, &filter, words, limit + 1).await,
             None => None,
@@ -134,7 +164,12 @@ impl Search {
         })
     }
 
-    async fn filter(&self, visit: Visit<'_>, query: &Query) -> Result<Filter, Error> {
+    async fn filter(
+        &self,
+        visit: Visit<'_>,
+        query: &Query,
+        before: Option<Seq>,
+    ) -> Result<Filter, Error> {
         let core = visit.view(&mut self.link.lock())?.0.core().cloned();
         let core = core.ok_or_else(|| self.views.unseen(visit))?;
         let number = |name: &String| match channel_in(&core, name)? {
@@ -157,7 +192,7 @@ impl Search {
             authors: (!authors.is_empty()).then_some(authors),
             channels: (!channels.is_empty()).then_some(channels),
             hidden: hidden_authors(&core),
-            before: None,
+            before,
         })
     }
 
@@ -281,12 +316,7 @@ impl Search {
         blocking(move || {
             let mut folding = Folding::default();
             held.retain(|(hit, bytes)| {
-                filter.before.is_none_or(|it| hit.seq < it)
-                    && filter
-                        .authors
-                        .as_ref()
-                        .is_none_or(|it| it.contains(&hit.body.uri.owner))
-                    && words.are_in(&folding.of_body(bytes))
+                filter.admits(hit.seq, &hit.body.uri.owner) && words.are_in(&folding.of_body(bytes))
             });
             Ok(held.into_iter().map(|it| it.0).collect())
         })

@@ -8,6 +8,7 @@
 mod filling;
 mod finding;
 mod indexer;
+mod meanwhile;
 mod query;
 
 use std::collections::HashMap;

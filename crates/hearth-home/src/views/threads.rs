@@ -30,6 +30,15 @@ impl Views {
         taken.map(|(as_of, posts, ())| (as_of, posts))
     }
 
+    /// The same for the posts that `choose` names while the view is at the answer's number, with what else it says.
+    pub(crate) async fn posts_chosen<T>(
+        &self,
+        visit: Visit<'_>,
+        choose: impl Fn() -> (Vec<PostAt>, T),
+    ) -> Result<(AsOf, Vec<Option<PlacedPost>>, T), Error> {
+        self.posts_by(visit, |_| choose()).await
+    }
+
     /// The same for the posts that `choose` finds in the very look that gives the answer its number, with what else it says.
     async fn posts_by<T>(
         &self,

@@ -366,6 +366,43 @@ fn a_search_that_lacks_a_post_which_is_being_revised_or_is_withheld_says_so() {
 }
 
 #[test]
+fn a_fresh_and_complete_search_has_every_match_up_to_its_number() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let node = dev.process("node-1").address.parse().unwrap();
+    dev.reroute("home-b", slow_link(node, Duration::from_millis(200)));
+    let post = || a.ok(&["post", group, "general", "an answer"])["seq"].as_u64();
+    let mut saved = vec![post()];
+    let search = || {
+        let mut result = Value::Null;
+        eventually("it is complete", || {
+            result = b.fresh(&["search", group, "answer", "--limit=5"]);
+            result["coverage"]["complete"] == true
+        });
+        result
+    };
+    let results = std::thread::scope(|scope| {
+        let searches = scope.spawn(|| [(); 8].map(|()| search()));
+        while !searches.is_finished() {
+            saved.push(post());
+        }
+        searches.join().unwrap()
+    });
+    for result in results {
+        let due = saved
+            .iter()
+            .rev()
+            .filter(|it| **it <= result["seq"].as_u64());
+        let shown = result.column("posts", "seq");
+        assert!(
+            shown.iter().map(Value::as_u64).eq(due.copied().take(5)),
+            "{result}"
+        );
+    }
+}
+
+#[test]
 fn a_new_epoch_discards_the_index_of_the_log_that_was_lost() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();

@@ -27,6 +27,14 @@ pub(crate) struct Filter {
     pub(crate) before: Option<Seq>,
 }
 
+impl Filter {
+    /// Whether a post's number and author fit it.
+    pub(crate) fn admits(&self, seq: Seq, author: &Did) -> bool {
+        self.before.is_none_or(|it| seq < it)
+            && self.authors.as_ref().is_none_or(|it| it.contains(author))
+    }
+}
+
 /// A post that matches.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Hit {
