@@ -17,11 +17,13 @@ use axum::extract::State;
 use clap::Args;
 use futures_util::future::join_all;
 use hearth_client::now_ms;
+use hearth_core::wire::ProblemCode;
 use hearth_replica::consensus::Starts;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::api::xrpc::Failure;
 use crate::node::{Node, Request};
 use crate::ops::admin::{Admin, AdminArgs};
 use crate::ops::list;
@@ -134,6 +136,7 @@ struct Standing {
     has_lease: bool,
     /// Its own start, and those that it hears.
     starts: Starts,
+    is_ready: bool,
 }
 
 /// Has this node take the word from others.
@@ -163,6 +166,7 @@ async fn excuse(node: Arc<Node>, Excuse(waits, starts): Excuse) -> Standing {
     let tellers = node.awaited_tellers();
     (standing.waits.nodes).extend((!tellers.is_empty()).then_some((me, tellers)));
     standing.has_lease = node.catch_up_with_orders(Duration::ZERO).await;
+    standing.is_ready = node.status().await.ready;
     standing
 }
 
@@ -177,13 +181,27 @@ async fn ask_all(node: &Node, word: &Word) -> Vec<(NodeId, Standing)> {
     replies.into_iter().flatten().collect()
 }
 
-/// The word that would end the waits of every node that is reached.
-pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Json<Word> {
-    let replies = ask_all(&node, &Word::default()).await;
-    Json(Word {
-        starts: replies.iter().flat_map(|it| it.1.starts.clone()).collect(),
-        waits: Waits::default().left_after(replies),
-    })
+/// The word that would end the waits of every node that is reached. A wait shows only some seconds after a start,
+/// so there is none only if those nodes are ready.
+pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Result<Json<Word>, Failure> {
+    let deadline = Instant::now() + RESUME_WAIT;
+    loop {
+        let replies = ask_all(&node, &Word::default()).await;
+        let are_ready = !replies.is_empty() && replies.iter().all(|it| it.1.is_ready);
+        let word = Word {
+            starts: replies.iter().flat_map(|it| it.1.starts.clone()).collect(),
+            waits: Waits::default().left_after(replies),
+        };
+        if are_ready || !word.waits.is_empty() {
+            return Ok(Json(word));
+        }
+        if Instant::now() >= deadline {
+            let why = "nothing was changed. No node says that it waits after a reboot, but not all are \
+                       ready; `hearth cluster status` says why";
+            return Err(ProblemCode::Unavailable.because(why).into());
+        }
+        sleep(PAUSE).await;
+    }
 }
 
 /// Gives the word to every node, and answers with the waits that it did not end.
@@ -267,6 +285,7 @@ fn a_wait_has_ended_only_if_a_node_says_that_it_serves() {
         served: vec![shard],
         has_lease: true,
         starts: Starts::new(),
+        is_ready: true,
     };
     assert_eq!(left(Vec::new()), (1, 1));
     assert_eq!(left(vec![(node, Standing::default())]), (1, 1));

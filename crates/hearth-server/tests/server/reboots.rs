@@ -172,3 +172,21 @@ async fn the_operators_word_does_nothing_for_a_folder_that_is_a_copy() {
     assert!(!scene.go_on().await);
     scene.until_the_wait_is_named().await;
 }
+
+#[tokio::test]
+async fn an_operator_who_asks_just_after_a_reboot_is_not_told_that_nothing_waits() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    let group = cluster.connect(1).await.found(&owner).await;
+    cluster.kill(3);
+    let mut scene = Scene {
+        node: 2,
+        dead: vec![3],
+        cluster,
+        owner,
+        group,
+    };
+    scene.save().await;
+    scene.reboot();
+    assert!(scene.go_on().await);
+    scene.save().await;
+}
