@@ -25,13 +25,15 @@ await once(router.listen(0, "127.0.0.1").unref(), "listening");
 const { port } = /** @type {import("node:net").AddressInfo} */ (router.address());
 const [pem, folder] = [join(dev.dir, "host.pem"), join(dev.dir, "community")];
 const node = `--node=${ip}:7700,${ip}:7701,${ip}:7702`;
+const state = join(dev.dir, "state");
+const env = { ...process.env, HEARTH_ORDERS: join(dev.dir, "orders"), XDG_STATE_HOME: state };
 writeFileSync(pem, PEM);
 
 /** @param {(links: string[]) => Promise<void>} story It is given the links that were printed. */
 async function whileHosting(story) {
   const tls = [`--tls-certificate=${pem}`, `--tls-key=${pem}`];
   const words = ["host", `localhost:${port}`, `--dir=${folder}`, `--listen=${ip}:7443`, node];
-  const host = spawn(HEARTH, [...words, ...tls], { stdio: ["ignore", "pipe", "ignore"] });
+  const host = spawn(HEARTH, [...words, ...tls], { env, stdio: ["ignore", "pipe", "ignore"] });
   const ended = once(host, "exit");
   try {
     let said = "";
@@ -48,7 +50,6 @@ async function whileHosting(story) {
 
 /** @param {string[]} words Those of `hearth cluster`. */
 function operate(...words) {
-  const env = { ...process.env, HEARTH_ORDERS: join(dev.dir, "orders"), XDG_STATE_HOME: join(dev.dir, "state") };
   return promisify(execFile)(HEARTH, ["cluster", ...words], { env });
 }
 
@@ -84,7 +85,7 @@ test("after a restore of the groups, a member who is still signed in is told wha
   /** @type {Awaited<ReturnType<typeof signUp>> | undefined} */
   let wren;
   let [group, did] = ["", ""];
-  rmSync(folder, { recursive: true, force: true });
+  for (const it of [folder, state]) rmSync(it, { recursive: true, force: true });
   await whileHosting(async ([, , invite]) => {
     wren = await signUp(invite, "Wren");
     await send(wren.tab, "hello, all");
