@@ -104,7 +104,7 @@ impl Bodies {
             texts,
             debtor: None,
         };
-        let mut answers = self.copies(&question);
+        let mut answers = self.copies(self.node.catalog().holders(shard), &question);
         while !blank.is_empty()
             && let Some(answer) = answers.next().await
         {

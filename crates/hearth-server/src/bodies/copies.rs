@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 use hearth_core::{Did, EditId, Seq};
-use hearth_replica::ShardId;
+use hearth_replica::{NodeId, ShardId};
 use hearth_store::bodies::{Holding, Label, Shelf};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -58,10 +58,13 @@ impl FindCopies {
 }
 
 impl Bodies {
-    /// The answers of the nodes that hold the shard, this one included, as they come.
-    pub(super) fn copies(&self, question: &FindCopies) -> impl Stream<Item = Vec<Custody>> + Unpin {
+    /// The answers of some `nodes`, which may include this one, as they come.
+    pub(super) fn copies(
+        &self,
+        mut nodes: Vec<NodeId>,
+        question: &FindCopies,
+    ) -> impl Stream<Item = Vec<Custody>> + Unpin {
         let peers = self.node.peers();
-        let mut nodes = self.node.catalog().holders(question.origin.shard);
         nodes.retain(|node| *node == self.node.id() || peers.is_heard(*node));
         let ask = |node| timeout(ANSWER_WAIT, peers.ask_within(ANSWER_WAIT, node, question));
         let answers = FuturesUnordered::from_iter(nodes.into_iter().map(ask));

@@ -84,8 +84,9 @@ impl Bodies {
             texts: texts.iter().map(|it| (it.post(), it.seq)).collect(),
             debtor: Some(owner),
         };
-        let majority = self.node.voters_of(origin.shard).len() / 2 + 1;
-        let (mut replicas, mut answers) = (self.copies(&question), Vec::new());
+        let voters = self.node.voters_of(origin.shard);
+        let majority = voters.len() / 2 + 1;
+        let (mut replicas, mut answers) = (self.copies(voters, &question), Vec::new());
         let mut states = vec![Keeping::Owed; texts.len()];
         while states.contains(&Keeping::Owed)
             && let Some(answer) = replicas.next().await

@@ -81,7 +81,7 @@ impl Request for Receipt {
 
 impl Bodies {
     /// Has the replicas cache bodies that were current at or before entry `seq`. Says whether a
-    /// majority has them on disk.
+    /// majority of the voters has them on disk.
     pub(crate) async fn share(
         self: &Arc<Self>,
         origin: Origin,
@@ -96,10 +96,8 @@ impl Bodies {
             },
             Instant::now() + NODE_WAIT,
         );
-        let (me, majority) = (
-            self.node.id(),
-            self.node.voters_of(origin.shard).len() / 2 + 1,
-        );
+        let (me, voters) = (self.node.id(), self.node.voters_of(origin.shard));
+        let majority = voters.len() / 2 + 1;
         let here = self.queue(Line::Bodies, origin, share.bodies.clone());
         let mut takers = vec![(me, here.map(Some).boxed().shared())];
         let holders = self.node.catalog().holders(origin.shard);
@@ -113,6 +111,8 @@ impl Bodies {
             Some(Taken::Queued(receipt)) => self.ask_fellow(node, &receipt).await == Some(true),
             _ => false,
         };
+        // The others are given them too, and do not count.
+        takers.retain(|(node, _)| voters.contains(node));
         let replies = FuturesUnordered::from_iter(takers.into_iter().map(store));
         let copies = replies
             .filter(|is_stored| ready(*is_stored))
