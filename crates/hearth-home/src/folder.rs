@@ -42,6 +42,11 @@ impl Folder {
         self.0.join("home.db")
     }
 
+    /// Whether any part of a database is here. SQLite would play a journal that is left into any other.
+    pub(crate) fn has_database(&self) -> bool {
+        self.database().exists() || self.0.join("home.db-journal").exists()
+    }
+
     pub(crate) fn draft(&self) -> PathBuf {
         self.0.join("draft.db")
     }

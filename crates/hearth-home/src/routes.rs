@@ -55,6 +55,7 @@ pub(crate) fn router(app: Arc<App>, token: String) -> Router {
         .member(|app, me, it: SetSignUps| async move { app.set_sign_ups(&me, it).await })
         .server(|app, it: RemoveSignUp| async move { app.remove_sign_up(&it.member).await })
         .server(|app, it: LimitSignUps| async move { app.limit_sign_ups(it.hourly).await })
+        .server(|app, it: NoteBackup| async move { crate::backup::note(&app.db, it).await })
         .server(|app, _: ListSignUps| async move { app.sign_ups().await })
         .member(|app, me, it: Dismiss| async move { app.writes.dismiss(&me, it.edit).await })
         .member(|app, me, it: Weigh| async move { app.weigh(&me, it).await })

@@ -96,6 +96,7 @@ methods! {
     "list-sign-ups" ListSignUps -> SignUps,
     "limit-sign-ups" LimitSignUps -> SignUps,
     "back-up" BackUp -> Done,
+    "note-backup" NoteBackup -> Done,
     "add-guarded-peer" AddGuardedPeer -> PeerInfo,
     "dismiss" Dismiss -> Done,
     "weigh" Weigh -> Questions,

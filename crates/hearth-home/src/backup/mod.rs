@@ -24,6 +24,7 @@ use self::draft::Draft;
 pub(crate) use self::draft::erase_draft;
 pub(crate) use self::file::copy_checked;
 use crate::Error;
+use crate::api::{Done, NoteBackup};
 use crate::clock::now_us;
 use crate::folder::{Folder, sync_folder};
 use crate::keys::KeyFiles;
@@ -41,7 +42,7 @@ pub(crate) async fn make(
     folder: Folder,
 ) -> Result<impl Stream<Item = io::Result<Bytes>>, Error> {
     static TURN: Mutex<()> = Mutex::const_new(());
-    let (turn, began_ms) = (TURN.lock().await, now_us() / 1000);
+    let turn = TURN.lock().await;
     let needed = db.read(census::take).await?.bytes + SPARE_BYTES;
     if folder.free_bytes()? < needed {
         let mib = needed >> 20;
@@ -63,16 +64,21 @@ pub(crate) async fn make(
     let (sender, mut chunks) = mpsc::channel(4);
     spawn_blocking(move || {
         let mut out = BufWriter::with_capacity(CHUNK_BYTES, Chunks(sender));
-        if file::write(&mut out, &seeds, draft.file()).is_ok() {
-            let note = db.write(move |db| census::note_backup(db, began_ms));
-            Handle::current().block_on(note).ok();
-        }
+        file::write(&mut out, &seeds, draft.file()).ok();
         // The reader's stream ends only once the copy is erased.
         drop((draft, turn));
     });
     Ok(stream::poll_fn(move |cx| {
         chunks.poll_recv(cx).map(|it| it.map(Ok))
     }))
+}
+
+/// Notes that a backup is stored. Only whoever took it can know.
+pub(crate) async fn note(db: &Database, stored: NoteBackup) -> Result<Done, Error> {
+    let began_ms = (now_us() / 1000).saturating_sub(stored.age_ms);
+    db.write(move |db| census::note_backup(db, began_ms))
+        .await?;
+    Ok(Done {})
 }
 
 /// Makes a personal server in `path` from the file `backup`, and returns how many members it has. If the backup
@@ -85,7 +91,7 @@ pub fn restore(backup: &Path, path: &Path, is_trusted: bool) -> Result<u64, Erro
             path.display()
         ))
     };
-    if folder.database().exists() {
+    if folder.has_database() {
         return Err(in_the_way());
     }
     let unreadable =
@@ -102,7 +108,7 @@ pub fn restore(backup: &Path, path: &Path, is_trusted: bool) -> Result<u64, Erro
     let members = copies::adopt(&folder.draft(), is_trusted)?;
     KeyFiles(folder.keys()).save_now(seeds)?;
     // The database comes last, so a restore that was cut short can be repeated.
-    if folder.database().exists() {
+    if folder.has_database() {
         return Err(in_the_way());
     }
     draft.keep_as(&folder.database())?;

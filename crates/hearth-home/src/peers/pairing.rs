@@ -50,6 +50,15 @@ struct Joining {
     endpoint: Option<String>,
 }
 
+/// What it is given.
+struct Granted {
+    peer: Peer,
+    host: Host,
+    /// The key that is granted, unless the member has it here already.
+    new_key: Option<Seed>,
+    grant: String,
+}
+
 impl Peers {
     /// A member has one code at a time.
     pub(crate) fn offer_pairing(
@@ -173,8 +182,8 @@ impl Peers {
             Error::Invalid("this is not a pairing code; copy all that `hearth pair` printed".into())
         })?;
         let began = Instant::now();
-        let joined = promptly(self.join_member(&endpoint, secret, name)).await;
-        let (mut session, member, peer) = joined.map_err(|failure| match failure {
+        let granted = promptly(self.ask_for_grant(&endpoint, secret, &name)).await;
+        let (mut session, granted) = granted.map_err(|failure| match failure {
             Failure::Refused(why) => Error::Forbidden(why),
             Failure::Io(ref error)
                 if let Some(own) = error.get_ref().and_then(|it| it.downcast_ref::<Error>()) =>
@@ -185,30 +194,29 @@ impl Peers {
                 "cannot pair with the server at {endpoint}: {failure}"
             )),
         })?;
-        let (did, card) = (
-            member.did,
-            Card {
-                key: peer.key,
-                endpoint,
-            },
-        );
+        let (peer, did) = (granted.peer, granted.peer.did);
+        let card = Card {
+            key: peer.key,
+            endpoint,
+        };
+        let member = self.take_in(granted, card.clone(), name).await?;
         let contact = Contact {
             guarded: false,
             member: did,
-            card: card.clone(),
+            card,
             did: Some(did),
             kind: PeerKind::Own,
         };
-        self.db
-            .write(move |db| peers::put(db, &did, &card, false))
-            .await?;
         let identity = self.members.identity(&member);
-        let outcome = Resident {
+        let resident = Resident {
             peers: self.clone(),
             member,
-        }
-        .sync(&mut session, peer)
-        .await;
+        };
+        // If the other has not waited for this disk, the next meeting does the work.
+        let outcome = match promptly(session.greet(&resident.member.device)).await {
+            Ok(()) => resident.sync(&mut session, peer).await,
+            Err(failure) => Err(failure),
+        };
         let mut schedule = self.schedule.lock();
         schedule.met(&contact, minutes(began, session.tally, outcome.map(drop)));
         Ok(Paired {
@@ -218,12 +226,12 @@ impl Peers {
     }
 
     /// The code is used up only once this side knows that it can take the member.
-    async fn join_member(
+    async fn ask_for_grant(
         &self,
         endpoint: &Endpoint,
         secret: Salt,
-        name: String,
-    ) -> Result<(Session<TlsLine>, Arc<Member>, Peer), Failure> {
+        name: &str,
+    ) -> Result<(Session<TlsLine>, Granted), Failure> {
         let mut session = self.dial(endpoint, false).await?;
         let (v, proof) = (FORMAT_VERSION, session.proof(&secret.0, true));
         let rules = hearth_core::rules::RULES_VERSION;
@@ -239,7 +247,7 @@ impl Peers {
             .read()
             .get(peer.did.as_str())
             .map(|it| it.device.key.public());
-        self.check_pairing(&host, peer, here, &name)
+        self.check_pairing(&host, peer, here, name)
             .map_err(io::Error::from)?;
 
         let fresh = Seed::random();
@@ -247,26 +255,41 @@ impl Peers {
         let endpoint = self.reach.endpoint.as_ref().map(Endpoint::to_string);
         session.send(&Joining { keys, endpoint }).await?;
         let (key, grant): (PublicKey, String) = session.receive().await?;
-        let admitted = async {
-            self.keys
-                .save(Vec::from_iter((Some(key) != here).then_some(fresh)))
-                .await?;
-            let fence = self.reach.fence.clone();
-            self.link.lock().adopt_host(Host { fence, ..host })?;
-            self.driver.save(false).await?;
-            let did = self
-                .members
-                .add_member(AddMember {
-                    name,
-                    origin: Origin::Grant(grant),
-                })
-                .await?
-                .did;
-            self.members.member(Some(did.as_str())).await
+        let granted = Granted {
+            peer,
+            host,
+            new_key: (Some(key) != here).then_some(fresh),
+            grant,
         };
-        let member = admitted.await.map_err(io::Error::from)?;
-        session.greet(&member.device).await?;
-        Ok((session, member, peer))
+        Ok((session, granted))
+    }
+
+    /// Stores a member, however long the disk takes. Their other device comes first, so that they are never here
+    /// without the peer that has their records.
+    async fn take_in(
+        &self,
+        granted: Granted,
+        card: Card,
+        name: String,
+    ) -> Result<Arc<Member>, Error> {
+        let Granted {
+            peer,
+            host,
+            new_key,
+            grant,
+        } = granted;
+        self.keys.save(Vec::from_iter(new_key)).await?;
+        let fence = self.reach.fence.clone();
+        self.link.lock().adopt_host(Host { fence, ..host })?;
+        self.driver.save(false).await?;
+        let add_peer = move |db: &_| {
+            peers::put(db, &peer.did, &card, false)?;
+            peers::identify(db, peer)
+        };
+        self.db.write(add_peer).await?;
+        let origin = Origin::Grant(grant);
+        let added = self.members.add_member(AddMember { name, origin }).await?;
+        self.members.member(Some(added.did.as_str())).await
     }
 
     fn check_pairing(

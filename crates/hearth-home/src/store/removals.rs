@@ -72,6 +72,8 @@ pub(crate) fn drop_unfinished(db: &Connection) -> Result<(), Error> {
 /// own has yet to answer a withdrawal.
 pub(crate) fn finish(db: &Connection) -> Result<Vec<PublicKey>, Error> {
     drop_unfinished(db)?;
+    let of_cut_pairings = "DELETE FROM peers WHERE member NOT IN (SELECT did FROM members)";
+    execute(db, of_cut_pairings, [])?;
     let sql = "SELECT did, device FROM sign_ups CROSS JOIN members ON did = member WHERE removed";
     let removed = rows(db, sql, [], |row| {
         Ok((did(row, "did")?, PublicKey(row.get("device")?)))

@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use hearth_home::api::NoteBackup;
 use serde_json::json;
 
 use super::Options;
@@ -38,9 +40,13 @@ impl Command {
                     !file.exists(),
                     "{path} exists, and a backup never replaces a file; give a new name"
                 );
-                let home = options.client()?;
+                let (home, began) = (options.client()?, Instant::now());
                 new_file(&file, |out| anyhow::Ok(home.back_up(out)?))
                     .with_context(|| format!("cannot back up into {path}"))?;
+                let age_ms = began.elapsed().as_millis() as u64;
+                home.call(&NoteBackup { age_ms }).with_context(|| {
+                    format!("{path} is whole, but the server's metrics do not count it")
+                })?;
                 let bytes = file.metadata()?.len();
                 let words =
                     format!("Wrote {path}. It holds every member's keys and posts, so guard it.");

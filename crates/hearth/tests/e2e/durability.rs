@@ -258,3 +258,25 @@ fn a_write_whose_sync_fails_is_stored_exactly_if_it_says_so() {
     dev.go_online("home-a");
     eventually("they are sent", || b.texts(group) == accepted);
 }
+
+#[test]
+fn a_pairing_whose_sync_fails_never_leaves_the_member_without_their_other_device() {
+    let mut dev = Dev::start();
+    let (old, new) = (dev.members().0, dev.add_home("new"));
+    let countdown = dev.dir().join("countdown");
+    let define = format!("-DCOUNTDOWN={countdown:?}");
+    dev.preload("new", include_str!("failing_sync.c"), &define);
+    dev.kill("new");
+    dev.restart("new");
+    let did = &old.did();
+    let is_stored_despite = |nth| {
+        let code = old.ok(&["pair"]).text("code");
+        fs::write(&countdown, vec![0; nth]).unwrap();
+        new.run(&["pair", &code]);
+        fs::remove_file(&countdown).unwrap();
+        new.run(&["account", "list", "--json"]).out.contains(did)
+    };
+    assert!((1..100).any(is_stored_despite));
+    let peers = new.ok(&["--as", did, "peer", "list"]);
+    assert_eq!(peers.column("peers", "kind"), ["own"]);
+}

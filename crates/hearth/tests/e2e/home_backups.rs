@@ -248,6 +248,10 @@ fn no_file_or_server_is_written_over_and_a_damaged_backup_restores_nothing() {
         assert!(dev.files_holding("new", "").is_empty());
     }
     fs::write(file, whole).unwrap();
+    let journal = dev.dir().join("new/home.db-journal");
+    fs::write(&journal, "of a database that was moved away").unwrap();
+    new.fails(&["restore", file]);
+    fs::remove_file(journal).unwrap();
     assert_eq!(new.ok(&["restore", file])["members"], 1);
 }
 
@@ -281,6 +285,8 @@ fn the_metrics_tell_of_the_host_the_outbox_and_the_last_backup() {
         reply.unwrap().into_body().read_to_string().unwrap()
     };
     assert!(get("/metrics").contains("\nhearth_home_connected 1\n"));
+    // This backup reaches its reader whole, and is never stored.
+    a.api().back_up(std::io::sink()).unwrap();
     assert!(!get("/metrics").contains("backup_age"));
     dev.go_offline(HOME);
     a.queue(&["post", "Fireside", "general", "queued"]);
