@@ -12,7 +12,7 @@ pub struct GetOwnPosts {
     /// The `cursor` of the last reply. Entries up to this number are not searched.
     #[serde(default)]
     pub cursor: Seq,
-    /// Rejected posts of theirs. Those that they have retracted are added to the end of the list.
+    /// Posts of theirs, which may have been rejected. Those that they have retracted are added to the end of the list.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rejected: Vec<EditId>,
     /// Whether to name the current version of each post that is not retracted.
@@ -29,6 +29,20 @@ impl GetOwnPosts {
             rejected: Vec::new(),
             versions: false,
         }
+    }
+
+    /// Asks only which of these posts are retracted.
+    pub fn named(group: GroupId, posts: Vec<EditId>) -> Self {
+        Self {
+            rejected: posts,
+            ..Self::after(group, Seq::MAX)
+        }
+    }
+
+    /// Whether it asks only that. Whoever may hold a text must be able to learn of its retraction, so any of
+    /// its author's keys may ask, though it is revoked or they never joined.
+    pub fn is_named(&self) -> bool {
+        self.cursor == Seq::MAX && !self.rejected.is_empty()
     }
 }
 

@@ -4,12 +4,15 @@ use super::Members;
 use crate::Error;
 use crate::keys::Seed;
 use crate::members::Member;
-use crate::store::members;
+use crate::store::gaps::{self, Subject};
+use crate::store::groups::Membership;
 use crate::store::retractions::Signer;
+use crate::store::{members, restored};
 use futures_util::{StreamExt, stream};
 use hearth_core::format::run::grant_claim;
-use hearth_core::wire::call::GetMembers;
-use hearth_core::{Device, Did, PublicKey, Signature, Standing};
+use hearth_core::wire::call::{GetAttestations, GetMembers, ListGroups};
+use hearth_core::wire::{Problem, ProblemCode};
+use hearth_core::{Device, Did, GroupId, PublicKey, Seq, Signature, Standing};
 
 /// The groups that are asked at once whether a device is revoked.
 pub(crate) const GROUPS_AT_ONCE: usize = 64;
@@ -71,7 +74,43 @@ impl Members {
         Ok(known.await? || self.host_says_revoked(member, key).await?)
     }
 
-    /// Each of the member's groups is asked, since a revocation may have reached only one.
+    /// Notes all the devices that a member has revoked anywhere on the host. It fails unless the host has told them,
+    /// which it does not if this server's is one.
+    pub(crate) async fn hear_revocations(&self, member: &Member) -> Result<(), Error> {
+        let (did, this) = (member.did, member.device.key.public());
+        let keys = self.revoked_at_host(member).await?;
+        let is_refused = keys.contains(&this);
+        for key in keys {
+            let note = move |db: &_| members::note_enforced(db, &did, key);
+            self.db.write(note).await?;
+        }
+        match is_refused {
+            true => Err(Error::Forbidden(
+                "the host refuses this server's key, which they have revoked".into(),
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// The host's list of a member's revoked keys. A server whose own key is in it learns only that.
+    async fn revoked_at_host(&self, member: &Member) -> Result<Vec<PublicKey>, Error> {
+        let question = ListGroups {
+            own: true,
+            revoked: true,
+            ..ListGroups::default()
+        };
+        match self.link.call(&member.device, question).await {
+            Ok(found) => found.revoked.filter(|_| !found.stale).ok_or_else(|| {
+                Error::Unavailable("the host cannot say now which devices are revoked".into())
+            }),
+            Err(problem) if problem.error == ProblemCode::Forbidden => {
+                Ok(vec![member.device.key.public()])
+            }
+            Err(problem) => Err(Error::Unavailable(problem.message)),
+        }
+    }
+
+    /// Each of the member's groups is asked too, since the host's list is bounded and needs the catalog's majority.
     pub(crate) async fn host_says_revoked(
         &self,
         member: &Member,
@@ -80,16 +119,65 @@ impl Members {
         let did = member.did;
         let mut joined = self.link.lock().memberships(&did);
         joined.retain(|it| it.standing == Some(Standing::Active));
-        let revoked = stream::iter(joined)
+        let groups = stream::iter(joined)
             .map(|it| self.group_says_revoked(&member.device, (it.group, did, key)))
-            .buffer_unordered(GROUPS_AT_ONCE)
-            .any(std::future::ready)
-            .await;
+            .buffer_unordered(GROUPS_AT_ONCE);
+        let list = stream::once(self.revoked_at_host(member))
+            .map(|keys| keys.is_ok_and(|it| it.contains(&key)));
+        let revoked = stream::select(groups, list).any(std::future::ready).await;
         if revoked {
             let note = move |db: &_| members::note_enforced(db, &did, key);
             self.db.write(note).await?;
         }
         Ok(revoked)
+    }
+
+    /// Whether both this server and the host may have [lost](gaps) the revocation of a device. They have not if
+    /// each of the member's groups has lost nothing, or has had the root key's word for that device since.
+    pub(crate) async fn may_have_lost_revocation(
+        &self,
+        member: &Member,
+        key: PublicKey,
+    ) -> Result<bool, Error> {
+        let (did, epoch) = (member.did, self.link.lock().host.epoch);
+        let doubts = move |db: &_| gaps::doubts(db, &did, epoch, Subject::Device(key));
+        if !self.db.read(doubts).await? {
+            return Ok(false);
+        }
+        let knows_all_groups = !self.db.read(restored::catching_up).await?.contains(&did);
+        let groups = self.link.lock().memberships(&did);
+        let is_active = |it: &Membership| it.standing == Some(Standing::Active);
+        let trusts = async |it: Membership| match self.vouched_in(&member.device, it.group).await {
+            Ok(vouched) => vouched.is_none_or(|keys| keys.contains(&key)),
+            Err(problem) => problem.error == ProblemCode::NotFound && !is_active(&it),
+        };
+        let is_trusted = groups.iter().any(is_active)
+            && (stream::iter(groups).map(trusts))
+                .buffer_unordered(GROUPS_AT_ONCE)
+                .all(std::future::ready)
+                .await;
+        if is_trusted && knows_all_groups {
+            let confirm = move |db: &_| gaps::confirm(db, &did, Subject::Device(key));
+            self.db.write(confirm).await?;
+        }
+        Ok(!is_trusted)
+    }
+
+    /// The asker's devices that a group trusts, if a loss has made it refuse their others.
+    pub(crate) async fn vouched_in(
+        &self,
+        asker: &Device,
+        group: GroupId,
+    ) -> Result<Option<Vec<PublicKey>>, Problem> {
+        let question = GetAttestations {
+            group,
+            ids: Vec::new(),
+            closings_after: Seq::from(u32::MAX),
+        };
+        match self.link.call(asker, question).await? {
+            found if found.stale => Err(ProblemCode::Unavailable.because("it is not confirmed")),
+            found => Ok(found.vouched),
+        }
     }
 
     /// Whether someone is in a group, but not by that key.

@@ -8,16 +8,14 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use hearth_client::home::SWEEPS_AT_ONCE;
 use hearth_core::backoff::Backoff;
-use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::GetVerdicts;
-use hearth_core::{Did, GroupId, PublicKey, Seq, Verdict, limits};
+use hearth_core::{Did, GroupId, PublicKey};
 use tokio::time::{Instant, sleep};
 
 use super::Owning;
 use crate::Error;
 use crate::api::FetchRecords;
 use crate::members::Member;
-use crate::store::{members, restored, rooms};
+use crate::store::{gaps, restored, rooms};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
 /// The pause after a member's try has failed.
@@ -73,45 +71,25 @@ impl Owning {
 
     /// Learns what a member has retracted and revoked since the backup. A group that cannot tell holds up no other.
     async fn check_restored(&self, member: &Member) -> Result<(), Error> {
-        let (did, mut outcome) = (member.did, Ok(()));
-        for group in self
-            .db
-            .read(move |db| restored::groups_of(db, &did))
-            .await?
-        {
-            outcome = outcome.and(self.check_posts(member, group).await);
-        }
-        outcome?;
-        if self
-            .db
-            .read(move |db| restored::doubts_devices(db, &did))
-            .await?
-        {
-            if self
-                .db
-                .read(move |db| members::devices(db, &did))
-                .await?
-                .len()
-                > 1
-            {
-                self.find_devices(member).await?;
+        let did = member.did;
+        let groups = self.db.read(move |db| restored::groups_of(db, &did));
+        for group in groups.await? {
+            if let Err(error) = self.check_posts(member, group).await {
+                tracing::debug!("the restored posts in {group} stay held back: {error}");
             }
-            self.db
-                .write(move |db| restored::trust_devices(db, &did))
-                .await?;
         }
-        Ok(())
+        self.members.hear_revocations(member).await?;
+        self.db
+            .write(move |db| restored::trust_devices(db, &did))
+            .await
     }
 
-    /// Erases those of a member's restored posts in a group that are retracted, and releases the others.
+    /// Erases those of a member's restored posts in a group that are retracted. It releases the others, unless
+    /// the member has revoked this server's key.
     pub(super) async fn check_posts(&self, member: &Member, group: GroupId) -> Result<(), Error> {
         let did = member.did;
-        if !self.hear_retractions_of(group, did).await? && self.is_known(member, group).await? {
-            return Err(Error::Forbidden(format!(
-                "{group} refuses this server's key, which they may have revoked"
-            )));
-        }
-        self.driver.save(false).await?;
+        self.sweep_held(group, did).await?;
+        self.members.hear_revocations(member).await?;
         self.db
             .write(move |db| restored::release(db, group, &did))
             .await?;
@@ -119,62 +97,6 @@ impl Owning {
         self.link.settled.notify_waiters();
         self.link.changed.notify_waiters();
         Ok(())
-    }
-
-    /// Notes all of a member's retractions in a group. Returns whether the host has told them.
-    async fn hear_retractions_of(&self, group: GroupId, did: Did) -> Result<bool, Error> {
-        let mut next = Some(0);
-        while let Some(after) = next {
-            let Some(list) = self.hear_list(group, did, after, Vec::new()).await? else {
-                return Ok(false);
-            };
-            next = list.more.then_some(list.last);
-        }
-        let unlisted = self.db.read(move |db| {
-            let mut all = restored::unnumbered(db, group, &did)?;
-            all.extend(crate::store::sweeps::unlisted_posts(db, group, &did)?);
-            all.sort_unstable();
-            all.dedup();
-            Ok(all)
-        });
-        for some in unlisted.await?.chunks(limits::CALL_ITEMS) {
-            if (self.hear_list(group, did, Seq::MAX, some.to_vec()).await?).is_none() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Whether a group may have posts of the member's. The host gives no list to a revoked key, nor to someone whose
-    /// join is still queued here, and does not say which it is. But it tells anyone who shows an edit whether that is saved.
-    async fn is_known(&self, member: &Member, group: GroupId) -> Result<bool, Error> {
-        let did = member.did;
-        let runs = self
-            .db
-            .read(move |db| restored::first_runs(db, group, &did));
-        let runs = Vec::from_iter(runs.await?.into_iter().map(Into::into));
-        if runs.is_empty() {
-            return self
-                .db
-                .read(move |db| restored::has_fetched(db, group, &did))
-                .await;
-        }
-        let question = GetVerdicts {
-            group,
-            ids: Vec::new(),
-            runs,
-            signed: false,
-        };
-        match self.link.call(&member.device, question).await {
-            Ok(found) if found.stale => {
-                Err(Error::Unavailable("the group is not confirmed".into()))
-            }
-            Ok(found) => {
-                Ok((found.verdicts.iter()).any(|it| matches!(it.verdict, Verdict::Saved(_))))
-            }
-            Err(problem) if problem.error == ProblemCode::NotFound => Ok(false),
-            Err(problem) => Err(Error::Unavailable(problem.message)),
-        }
     }
 
     /// Takes up a member's groups, and fetches those of their posts that are not here, as far as their room goes.
@@ -198,9 +120,18 @@ impl Owning {
             }
         }
         outcome?;
-        self.db
-            .write(move |db| restored::end_catching_up(db, &did))
-            .await
+        let unchecked = self.db.read(move |db| restored::groups_of(db, &did));
+        if let Some(group) = unchecked.await?.pop() {
+            return Err(Error::Unavailable(format!(
+                "{group} has yet to say which of their posts are retracted"
+            )));
+        }
+        let epoch = self.link.lock().client().epoch();
+        let end = move |db: &_| {
+            gaps::close(db, &did, epoch)?;
+            restored::end_catching_up(db, &did)
+        };
+        self.db.write(end).await
     }
 
     async fn fetch_group(&self, member: &Member, group: GroupId) -> Result<(), Error> {

@@ -19,6 +19,7 @@ use crate::api::{
 use crate::keys::Seed;
 use crate::members::GROUPS_AT_ONCE;
 use crate::members::Member;
+use crate::store::gaps::{self, Subject};
 use crate::store::{edits, members, settings};
 
 impl Owning {
@@ -84,9 +85,11 @@ impl Owning {
             name,
             revoked: false,
         };
-        self.db
-            .write(move |db| members::note_device(db, &did, &device))
-            .await?;
+        let note = move |db: &_| {
+            gaps::confirm(db, &did, Subject::Device(key))?;
+            members::note_device(db, &did, &device)
+        };
+        self.db.write(note).await?;
         self.members.vouch_for(&root, &[key]).await?;
         let grant = format!("{did}-{key}-{}", Device::grant(&root, key));
         Ok(DeviceGrant { grant })

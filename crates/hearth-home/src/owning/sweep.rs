@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use hearth_client::home::{SWEEP_PAUSE, SWEEPS_AT_ONCE, Sweep, next_sweep_pause};
 use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::{GetOwnPosts, PostList};
-use hearth_core::{Did, EditId, GroupId, PostUri, Seq, limits};
+use hearth_core::{Did, EditId, GroupId, PostUri, limits};
 use tokio::time::{Instant, timeout_at};
 
 use super::Owning;
@@ -111,19 +111,12 @@ impl Owning {
     }
 
     /// Asks for a list of a member's posts, and notes those that are retracted. There is none if the
-    /// group does not know the member.
-    pub(super) async fn hear_list(
-        &self,
-        group: GroupId,
-        owner: Did,
-        from: Seq,
-        rejected: Vec<EditId>,
-    ) -> Result<Option<PostList>, Error> {
-        let member = self.members.member(Some(owner.as_str())).await?;
-        let request = GetOwnPosts {
-            rejected,
-            ..GetOwnPosts::after(group, from)
-        };
+    /// group does not know the member, or their key is revoked.
+    async fn hear_list(&self, owner: Did, request: GetOwnPosts) -> Result<Option<PostList>, Error> {
+        let (member, group) = (
+            self.members.member(Some(owner.as_str())).await?,
+            request.group,
+        );
         let list = match self.views.own_posts(&member, request).await {
             Ok(list) => list,
             Err(problem) if problem.error == ProblemCode::NotFound => return Ok(None),
@@ -134,6 +127,24 @@ impl Owning {
             link.note(Note::Retracted(group, PostUri { owner, post }));
         }
         Ok(Some(list))
+    }
+
+    /// Erases those of `posts` that are retracted. The host tells that to any key of their owner's.
+    async fn sweep_named(&self, group: GroupId, owner: Did, posts: &[EditId]) -> Result<(), Error> {
+        for some in posts.chunks(limits::CALL_ITEMS) {
+            self.hear_list(owner, GetOwnPosts::named(group, some.to_vec()))
+                .await?;
+            self.driver.save(false).await?;
+        }
+        Ok(())
+    }
+
+    /// The same for all of a member's posts in a group that have records here.
+    pub(super) async fn sweep_held(&self, group: GroupId, owner: Did) -> Result<(), Error> {
+        let held = self
+            .db
+            .read(move |db| sweeps::held_posts(db, group, &owner));
+        self.sweep_named(group, owner, &held.await?).await
     }
 
     fn note_progress(&self, group: GroupId, owner: &Did, unfinished: Option<Sweep>) {
@@ -151,11 +162,7 @@ impl Owning {
         });
         let (oldest, rejected) = held.await?;
         // No entry tells of their retraction, so they are asked about by name.
-        for some in rejected.chunks(limits::CALL_ITEMS) {
-            self.hear_list(group, owner, Seq::MAX, some.to_vec())
-                .await?;
-            self.driver.save(false).await?;
-        }
+        self.sweep_named(group, owner, &rejected).await?;
         let Some(oldest) = oldest else {
             let mut link = self.link.lock();
             let mut noted = link.seat(group, &owner).copied().unwrap_or_default();
@@ -177,9 +184,12 @@ impl Owning {
             return Ok(());
         };
         while let Some(from) = sweep.cursor() {
-            match self.hear_list(group, owner, from, Vec::new()).await? {
+            match self
+                .hear_list(owner, GetOwnPosts::after(group, from))
+                .await?
+            {
                 Some(list) => sweep.hear(&list),
-                None => return Ok(()),
+                None => return self.sweep_held(group, owner).await,
             }
             self.note_progress(group, &owner, sweep.unfinished());
         }

@@ -29,6 +29,11 @@ const CALLERS_AT_ONE_ADDRESS: usize = 16;
 /// The addresses of one name that are tried.
 const ADDRESSES: usize = 3;
 
+const UNHEARD: &str =
+    "that server was restored from a backup, and meets no peer until it has heard its host";
+const UNCONFIRMED: &str = "one of these servers was restored from a backup and the host lost data, so it cannot tell \
+    the other from a stolen one; pair them again, or run `hearth group confirm` on the other";
+
 /// `work`, unless it takes longer than a greeting may.
 pub(super) async fn promptly<T>(
     work: impl Future<Output = Result<T, Failure>>,
@@ -180,8 +185,16 @@ impl Resident {
     ) -> Result<bool, Failure> {
         let (db, did) = (&self.peers.db, self.member.did);
         let doubts = db.read(move |db| restored::doubts_devices(db, &did)).await;
-        if doubts.map_err(io::Error::from)? {
-            let why = "that server was restored from a backup, and meets no peer until it has heard its host";
+        let is_unconfirmed = async || {
+            let members = &self.peers.members;
+            let doubts = members.may_have_lost_revocation(&self.member, peer.key);
+            doubts.await.map_err(io::Error::from)
+        };
+        let refusal = match doubts.map_err(io::Error::from)? {
+            true => Some(UNHEARD),
+            false => (peer.did == did && is_unconfirmed().await?).then_some(UNCONFIRMED),
+        };
+        if let Some(why) = refusal {
             session.refuse(why).await?;
             return Err(io::Error::other(why).into());
         }

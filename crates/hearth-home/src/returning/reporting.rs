@@ -22,6 +22,7 @@ use crate::Error;
 use crate::clock::now_us;
 use crate::link::{Link, Note, Seat};
 use crate::store::edits::{self, Fate, Stored};
+use crate::store::gaps::{self, Subject};
 use crate::store::{closings, members, returning};
 
 /// How often the disk is asked whether a member's own closings have their verdicts.
@@ -233,8 +234,20 @@ impl Returner {
             if is_early || !self.tell_seal(pair, epoch, claims).await? {
                 return Ok(Some(Vec::new()));
             }
+            let may_lack_closings = self.may_lack_closings(pair, epoch).await?;
+            if may_lack_closings && is_ahead {
+                return Ok(Some(Vec::new()));
+            }
             let report = self.report_of(author, of).await?;
             if !self.report_by_root(pair, epoch, report.clone()).await? {
+                return Ok(Some(Vec::new()));
+            }
+            // The root key's report lets the member read and ban, and leaves the seal waiting for this device.
+            if may_lack_closings {
+                tracing::warn!(
+                    "{group} is sealed, and this server was restored from a backup; {author} must repeat their \
+                     bans since then, and run `hearth group confirm {group}`"
+                );
                 return Ok(Some(Vec::new()));
             }
             let doubted = self.doubted_edits(pair, epoch).await?;
@@ -247,6 +260,18 @@ impl Returner {
             .note(Note::Reported(group, author));
         self.link.unsaved.notify_one();
         Ok(None)
+    }
+
+    /// A report says that this device has sent all that it ever signed, which one with a [gap](gaps) cannot know.
+    async fn may_lack_closings(
+        &self,
+        (log, author): Pair,
+        epoch: Option<u32>,
+    ) -> Result<bool, Error> {
+        let group = Subject::Group(self.link.lock().group_around(log));
+        self.db
+            .read(move |db| gaps::doubts(db, &author, epoch, group))
+            .await
     }
 
     /// A report that names the member's devices, beginning with this one.

@@ -1,14 +1,14 @@
 //! Giving a private group the root key's word for a member's devices, which it wants after a loss.
 //!
-//! A server that has the root key gives it for every device that it does not know to be revoked. Any other
-//! gives the word that it has kept, if any.
+//! A server that has the root key gives it for every device that it does not know to be revoked, unless it has a
+//! [gap](gaps). Any other gives the word that it has kept, if any.
 
 use hearth_core::wire::ProblemCode;
-use hearth_core::wire::call::GetAttestations;
-use hearth_core::{Action, Did, PublicKey, Seq, limits};
+use hearth_core::{Action, Device, Did, PublicKey, limits};
 
 use super::{Pair, Returner};
 use crate::Error;
+use crate::store::gaps::{self, Subject};
 use crate::store::{members, settings};
 
 impl Returner {
@@ -21,7 +21,7 @@ impl Returner {
         };
         let word = match self.keys.load(author.root_key()?)? {
             Some(root) => {
-                let devices = self.unrevoked_devices(author).await?;
+                let devices = self.trusted_devices(&device, of).await?;
                 Some(Action::vouch(&root.key(), of, devices))
             }
             None => self.db.read(move |db| settings::vouch(db, author)).await?,
@@ -35,13 +35,8 @@ impl Returner {
         let Some(ref word @ Action::Vouch { ref devices, .. }) = word else {
             return Ok(true);
         };
-        let question = GetAttestations {
-            group,
-            ids: Vec::new(),
-            closings_after: Seq::from(u32::MAX),
-        };
-        let vouched = match self.link.call(&device, question).await {
-            Ok(found) if !found.stale => found.vouched,
+        let vouched = match self.members.vouched_in(&device, group).await {
+            Ok(vouched) => vouched,
             Err(problem) if problem.error == ProblemCode::NotFound => None,
             _ => return Ok(false),
         };
@@ -49,6 +44,22 @@ impl Returner {
             return Ok(true);
         }
         (self.tell_host(pair, epoch, vec![(word.clone(), Vec::new())])).await
+    }
+
+    /// This device, and those of its member's others whose revocation it would know of.
+    async fn trusted_devices(&self, this: &Device, epoch: u32) -> Result<Vec<PublicKey>, Error> {
+        let (did, this) = (this.author, this.key.public());
+        let unrevoked = self.unrevoked_devices(did).await?;
+        let keep_trusted = move |db: &_| {
+            let mut trusted = Vec::new();
+            for key in unrevoked {
+                if key == this || !gaps::doubts(db, &did, Some(epoch), Subject::Device(key))? {
+                    trusted.push(key);
+                }
+            }
+            Ok(trusted)
+        };
+        self.db.read(keep_trusted).await
     }
 
     /// The member's devices that are not known to be revoked, beginning with this one.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
 
-use super::{restored, schema, slots};
+use super::{gaps, restored, schema, slots};
 use crate::Error;
 
 /// The pages that are copied between two turns of the server's own work.
@@ -66,6 +66,7 @@ pub(crate) fn adopt(path: &Path, is_trusted: bool) -> Result<u64, Error> {
     let format = schema::format_of(&db)?;
     schema::upgrade(&mut db, format)?;
     restored::mark_all(&db)?;
+    gaps::open_all(&db)?;
     if is_trusted {
         restored::trust_all(&db)?;
     }

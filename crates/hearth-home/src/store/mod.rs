@@ -17,6 +17,7 @@ pub(crate) mod directives;
 pub(crate) mod edits;
 pub(crate) mod false_epochs;
 pub(crate) mod forgotten;
+pub(crate) mod gaps;
 pub(crate) mod groups;
 pub(crate) mod guards;
 pub(crate) mod guesses;

@@ -4,14 +4,11 @@
 //! member's retractions in that group. It does not merely find nothing, since callers take that for an erasure, and
 //! would send an edit or write an export without its text. Queued posts wait as [textless](super::textless) ones do.
 
-use hearth_core::{Did, EditId, GroupId, PostUri};
+use hearth_core::{Did, GroupId, PostUri};
 use rusqlite::Connection;
 
 use super::{did, execute, rows};
 use crate::Error;
-
-/// The edits by which a group is asked whether it knows their author.
-const SAMPLES: usize = 16;
 
 /// Marks every post and every member.
 pub(super) fn mark_all(db: &Connection) -> Result<(), Error> {
@@ -48,38 +45,6 @@ pub(super) fn ensure_checked(db: &Connection, group: GroupId, uri: &PostUri) -> 
 pub(crate) fn groups_of(db: &Connection, member: &Did) -> Result<Vec<GroupId>, Error> {
     let sql = "SELECT DISTINCT grp FROM restored_posts WHERE member = ?";
     rows(db, sql, [member.as_str()], |row| Ok(GroupId(row.get(0)?)))
-}
-
-/// Those of them that had no number at the backup, and so may be in no list of the member's posts.
-pub(crate) fn unnumbered(
-    db: &Connection,
-    group: GroupId,
-    member: &Did,
-) -> Result<Vec<EditId>, Error> {
-    let sql = "SELECT it.post FROM restored_posts AS it JOIN edits ON id = it.post
-               WHERE member = ? AND it.grp = ? AND seq IS NULL";
-    rows(db, sql, (member.as_str(), group.0), |row| {
-        Ok(EditId(row.get(0)?))
-    })
-}
-
-/// The signed runs of a member's first edits to a group that are saved, or may be.
-pub(crate) fn first_runs(
-    db: &Connection,
-    group: GroupId,
-    member: &Did,
-) -> Result<Vec<Vec<u8>>, Error> {
-    let sql = "SELECT run FROM edits INDEXED BY edits_by_author WHERE author = ? AND grp = ?
-               AND (pending OR seq NOT NULL) ORDER BY place LIMIT ?";
-    rows(db, sql, (member.as_str(), group.0, SAMPLES), |row| {
-        Ok(row.get(0)?)
-    })
-}
-
-/// Whether a member has records in a group that were [fetched](super::recovered) from the host.
-pub(crate) fn has_fetched(db: &Connection, group: GroupId, member: &Did) -> Result<bool, Error> {
-    let sql = "SELECT 1 FROM records WHERE owner = ? AND grp = ? AND made_by NOT NULL";
-    Ok(db.prepare_cached(sql)?.exists((member.as_str(), group.0))?)
 }
 
 /// Lets a member's posts in a group be read, once those that are retracted have been erased.

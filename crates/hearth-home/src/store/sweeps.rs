@@ -47,6 +47,18 @@ pub(crate) fn oldest_post(
     Ok(db.query_row(sql, (owner.as_str(), group.0), |row| row.get(0))?)
 }
 
+/// A member's posts that have records here.
+pub(crate) fn held_posts(
+    db: &Connection,
+    group: GroupId,
+    owner: &Did,
+) -> Result<Vec<EditId>, Error> {
+    let sql = "SELECT DISTINCT post FROM records WHERE owner = ? AND grp = ?";
+    rows(db, sql, (owner.as_str(), group.0), |row| {
+        Ok(EditId(row.get(0)?))
+    })
+}
+
 /// A member's posts that have records here, and that the host's list of their posts may lack: those that are
 /// rejected or given up on, and after a disaster any, since one that returns behind its retraction makes no post.
 pub(crate) fn unlisted_posts(

@@ -6,9 +6,11 @@ use super::Writes;
 use crate::Error;
 use crate::api::{ConfirmOwner, GroupInfo};
 use crate::members::Member;
+use crate::store::gaps::{self, Subject};
 
 impl Writes {
     /// Has the member's root key vouch for this device, and report to the group's seal if that waits for it.
+    /// On a restored server it is also their word that they have repeated the bans which that [lacks](gaps).
     pub(crate) async fn confirm_owner(
         &self,
         member: &Member,
@@ -30,6 +32,8 @@ impl Writes {
             ));
         };
         let (pair, epoch) = ((group, did), Some(of));
+        let confirm = move |db: &_| gaps::confirm(db, &did, Subject::Group(group));
+        self.db.write(confirm).await?;
         self.members
             .vouch_for(&root.key, &[member.device.key.public()])
             .await?;

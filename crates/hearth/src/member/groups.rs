@@ -103,6 +103,8 @@ pub(crate) enum Group {
     /// Make another member the owner
     HandOver { group: String, member: Did },
     /// After the host has lost data, show your groups that this is no stolen device. It asks for your recovery phrase
+    ///
+    /// If this server was restored from a backup, first repeat the bans and revocations that you made since that.
     Confirm { group: String },
     /// Stop following a group that you never joined
     Forget { group: String },
@@ -150,8 +152,7 @@ impl Group {
                     query,
                     cursor,
                     limit,
-                    own: false,
-                    awaiting: false,
+                    ..call::ListGroups::default()
                 });
                 let found = session.home.call(&asked)?;
                 let call::Groups {

@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::harness::{Cli, Dev, Fields, agent, eventually};
 
-const HOME: &str = "home-a";
+pub(crate) const HOME: &str = "home-a";
 const HELD_BACK: &str = "restored from a backup";
 
 impl Dev {
@@ -12,12 +12,12 @@ impl Dev {
         self.dir().join("accounts").to_str().unwrap().into()
     }
 
-    fn back_up_accounts(&self) {
+    pub(crate) fn back_up_accounts(&self) {
         self.members().0.ok(&["backup", &self.accounts_file()]);
     }
 
     /// Destroys the server, and restores its folder. It is not started.
-    fn lose_and_restore(&mut self, options: &[&str]) {
+    pub(crate) fn lose_and_restore(&mut self, options: &[&str]) {
         self.kill(HOME);
         fs::remove_dir_all(self.dir().join(HOME)).unwrap();
         let file = self.accounts_file();
@@ -38,7 +38,7 @@ fn records(member: &Cli, group: &str) -> Option<Vec<String>> {
 }
 
 #[track_caller]
-fn until_records(member: &Cli, group: &str, texts: &[&str]) {
+pub(crate) fn until_records(member: &Cli, group: &str, texts: &[&str]) {
     eventually("the records are there", || {
         records(member, group).is_some_and(|it| it == texts)
     });
@@ -154,6 +154,7 @@ fn a_key_that_was_revoked_after_the_backup_stays_so_and_holds_up_no_other_member
     let mover = a.housemate("mover");
     let group = &a.found_with(&[&b, &mover]);
     a.post(group, "stays");
+    mover.post(group, "held back");
     let regret = mover.post(group, "a regret");
     dev.back_up_accounts();
     let phrase = mover.ok(&["key", "phrase"]).text("phrase");

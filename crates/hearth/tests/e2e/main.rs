@@ -75,6 +75,7 @@ mod reports;
 mod resending;
 mod residents;
 mod restored;
+mod restored_homes;
 mod restoring;
 mod retracted;
 mod returning;

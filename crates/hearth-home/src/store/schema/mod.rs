@@ -135,6 +135,8 @@ const FORMATS: &[(u32, &[&str])] = &[
         &[
             // Names that the host may lose.
             include_str!("14-names.sql"),
+            // What a restored server may have forgotten.
+            include_str!("14-gaps.sql"),
         ],
     ),
 ];

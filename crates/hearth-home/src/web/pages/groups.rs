@@ -44,6 +44,7 @@ fn find(look: &Look) -> Markup {
         limit: Some(LISTED),
         own: false,
         awaiting: false,
+        revoked: false,
     };
     let name = format!("find {request:?}");
     let found = look.fetch(name, 0, async |app, me| {

@@ -19,6 +19,15 @@ impl Community {
         fs::remove_dir_all(self.path(folder)).unwrap();
     }
 
+    /// Starts it, and has the owner say that their restored account lacks no ban.
+    pub(super) fn start_and_confirm(&mut self) {
+        self.launch();
+        eventually("the owner has confirmed", || {
+            self.owner().run(&["group", "confirm", GROUP]).code == 0
+        });
+        self.until_said("web` prints a new link");
+    }
+
     /// Loses the personal server with no backup, and has the owner recover their account on the new one.
     fn start_anew(&mut self) {
         let phrase = self.owner().ok(&["key", "phrase"]).text("phrase");
@@ -216,7 +225,7 @@ fn restore_whole_machine(has_note: bool) {
         fs::write(community.path("community/community.json"), note).unwrap();
     }
     community.owner().ok(&["restore", &accounts]);
-    community.start();
+    community.start_and_confirm();
     assert_eq!(newcomer.use_phrase(), Ok(false));
     newcomer.post(GROUP, "again");
     assert_eq!(latecomer.use_phrase(), Ok(true));

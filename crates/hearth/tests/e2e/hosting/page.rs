@@ -52,6 +52,16 @@ impl Community {
 
     fn comes_back_with(&mut self, member: &mut Visitor, texts: &[&str]) {
         self.start();
+        self.takes_a_post(member, texts);
+    }
+
+    /// The same, once both the groups and the accounts have come from copies.
+    fn comes_back_confirmed_with(&mut self, member: &mut Visitor, texts: &[&str]) {
+        self.start_and_confirm();
+        self.takes_a_post(member, texts);
+    }
+
+    fn takes_a_post(&self, member: &mut Visitor, texts: &[&str]) {
         member.use_phrase().unwrap();
         member.post(GROUP, "back again");
         eventually("every text is back", || {
@@ -83,14 +93,14 @@ fn a_lost_folder_gets_no_second_community_unasked_and_none_spoils_the_copies() {
     community.copy("tuesday");
     community.lose("community");
     community.restore("").unwrap();
-    community.comes_back_with(&mut member, &["before"]);
+    community.comes_back_confirmed_with(&mut member, &["before"]);
 
     // The restored community's copies take the place of the earlier ones, and restore it again.
     fs::remove_file(community.path("backups/accounts-monday")).unwrap();
     community.copy("monday");
     community.lose("community");
     community.restore("").unwrap();
-    community.comes_back_with(&mut member, &["before", "back again"]);
+    community.comes_back_confirmed_with(&mut member, &["before", "back again"]);
 }
 
 #[test]
@@ -109,7 +119,7 @@ fn the_accounts_alone_or_the_groups_alone_are_restored() {
         .unwrap();
     community.shell("-ec", groups).unwrap();
     community.shell("-ec", "mv old/home community/").unwrap();
-    community.comes_back_with(&mut member, &["before", "back again"]);
+    community.comes_back_confirmed_with(&mut member, &["before", "back again"]);
 }
 
 #[test]
