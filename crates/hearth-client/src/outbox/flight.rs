@@ -563,8 +563,9 @@ impl Outbox {
         {
             queue.waits_for.push(edit);
         }
-        // What can pass a seal must not stand behind what cannot. Backlog is tried a window at a time.
-        let may_be_passed = retry.why.is_seal() && id.1 != Kind::Backlog;
+        // What can pass a seal or a suspension must not stand behind what cannot. Backlog is tried a window at a time.
+        let sorts_edits = retry.why.is_seal() || retry.why == Wait::Suspended;
+        let may_be_passed = sorts_edits && id.1 != Kind::Backlog;
         let halts =
             !matches!(retry.why, Wait::Waiting | Wait::SlowMode) && !may_be_passed && !queue.halted;
         let sooner = |at_ms| {

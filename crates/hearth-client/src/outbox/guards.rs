@@ -74,6 +74,17 @@ impl Outbox {
                 self.guard(pair, text, &[id]);
             }
         }
+        if (self.orders.get(&pair)).is_some_and(|it| it.fails_across(&id, verdict)) {
+            let private = self
+                .orders_around(pair)
+                .into_iter()
+                .filter(|it| it.0 != pair.0);
+            let texts =
+                private.flat_map(|(log, it)| it.texts_since(id).map(move |text| (log, text)));
+            for (log, text) in Vec::from_iter(texts) {
+                self.guard((log, pair.1), text, &[id]);
+            }
+        }
     }
 
     /// Gives up the texts whose guards the host cannot judge, and the edits that name them.

@@ -142,9 +142,10 @@ impl Outbox {
             after: None,
             action: writing.action,
         };
-        let order = group.and_then(|group| self.orders.get(&(group, device.author)));
-        if let Some(order) = order.filter(|_| edit.action.class() != Class::Withdrawal) {
-            edit.created_us = order.date(edit.created_us);
+        if let Some(group) = group.filter(|_| edit.action.class() != Class::Withdrawal) {
+            for (log, order) in self.orders_around((group, device.author)) {
+                edit.created_us = order.date(edit.created_us, log != group);
+            }
         }
         let mut backlog = writing.backlog;
         if let Some(group) = group.filter(|_| writing.chained) {
@@ -193,7 +194,7 @@ impl Outbox {
         if class == Class::Withdrawal {
             return (None, backlog || offline && self.numbers.contains_key(&key));
         }
-        self.with_order(pair, |order| order.look_at(core, &edit.action));
+        self.with_order(pair, |order| order.look_at(pair.0, core, &edit.action));
         self.replan(pair);
         let Some(order) = self.orders.get(&pair) else {
             return (None, backlog);

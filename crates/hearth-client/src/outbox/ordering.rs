@@ -5,7 +5,7 @@ use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Signature, Verdict};
 
 use super::Outbox;
 use super::lane::Kind;
-use super::order::{Gate, Order};
+use super::order::{Gate, Holds, Order};
 
 /// A member in a group.
 pub(super) type Pair = (GroupId, Did);
@@ -23,7 +23,7 @@ impl Outbox {
             self.begin_order(pair);
         }
         self.with_order(pair, |order| {
-            order.look_at(core, &edit.action);
+            order.look_at(pair.0, core, &edit.action);
             order.add(id, edit, key, is_own);
         });
     }
@@ -129,12 +129,53 @@ impl Outbox {
         let Some(order) = self.orders.get_mut(&pair) else {
             return;
         };
+        let reached = order.reaches_across();
         change(order);
+        let matters = reached || order.reaches_across() || pair.0.is_channel();
         if order.is_stale {
             self.stale.insert(pair);
         }
         if order.is_empty() {
             self.orders.remove(&pair);
+        }
+        if matters {
+            self.review_across(pair);
+        }
+    }
+
+    /// A member's orders in all the logs of the group that has this one.
+    pub(super) fn orders_around(&self, (log, author): Pair) -> Vec<(GroupId, &Order)> {
+        let (mut next, last) = log.family().into_inner();
+        let mut found = Vec::new();
+        // Each step passes a log, however many members have edits for it.
+        while let Some((&(log, whose), order)) = self.orders.range((next, author)..).next()
+            && log <= last
+        {
+            found.extend((whose == author).then_some((log, &**order)));
+            match (log > next && whose != author, successor(log)) {
+                (true, _) => next = log,
+                (false, Some(following)) => next = following,
+                (false, None) => break,
+            }
+        }
+        found
+    }
+
+    /// Works out anew which of a member's edits wait for one in another log of their group.
+    fn review_across(&mut self, pair: Pair) {
+        let all = self.orders_around(pair).into_iter();
+        let (private, own): (Vec<_>, Vec<_>) = all.partition(|it| it.0.is_channel());
+        let on_texts = || {
+            own.first()
+                .map_or_else(Holds::default, |it| it.1.holds_on_texts())
+        };
+        let mut holds = Vec::from_iter(private.iter().map(|it| (it.0, on_texts())));
+        holds.extend(own.iter().map(|(id, it)| (*id, it.holds_by(*id, &private))));
+        for (log, holds) in holds {
+            if let Some(order) = self.orders.get_mut(&(log, pair.1)) {
+                order.hold(holds);
+                self.stale.extend(order.is_stale.then_some((log, pair.1)));
+            }
         }
     }
 
@@ -159,6 +200,10 @@ impl Outbox {
             return;
         }
         self.orders.entry(pair).and_modify(|order| order.replan());
+        // The plan says what is jammed, and so what an ending may pass.
+        if pair.0.is_channel() {
+            self.review_across(pair);
+        }
         for number in self.lanes_of(pair.0, pair.1) {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");
             lane.reconsider(self.orders.get(&pair).map(|it| &**it));
@@ -167,4 +212,15 @@ impl Outbox {
             }
         }
     }
+}
+
+/// The next id in order.
+fn successor(mut id: GroupId) -> Option<GroupId> {
+    for byte in id.0.iter_mut().rev() {
+        *byte = byte.wrapping_add(1);
+        if *byte != 0 {
+            return Some(id);
+        }
+    }
+    None
 }

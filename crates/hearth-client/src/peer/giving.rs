@@ -1,12 +1,14 @@
 //! Answering a fellow member's server in its turn. A question that it has no right to ask gets the
 //! same answer as one about a group that this server has never heard of: nothing.
 
+use std::collections::BTreeMap;
+
 use foldhash::HashSet;
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::{self, Body, BodyRef, GetBodies, GetLog, GetVerdicts, GetView};
 use hearth_core::{
     Blob, ChannelNo, EditId, Frame, GroupId, Invalid, PageKey, PostAt, Receipt, Record, Run, Seq,
-    Signed,
+    Signed, Within,
 };
 
 use super::access::{Access, Clearance, first_members};
@@ -124,8 +126,12 @@ impl<S: Site> Access<'_, S> {
         if self.entrusts(clearance) {
             let author = self.site.device().author;
             self.site.with(|client, _| {
+                let logs = [group, Within::reports(group).log()];
                 let may_go = |it: &Stamp| {
-                    it.has(Stamp::WITHDRAWS) || client.may_entrust(group, author, it.id)
+                    it.has(Stamp::WITHDRAWS)
+                        || logs
+                            .iter()
+                            .any(|log| client.may_entrust(*log, author, it.id))
                 };
                 index.update(own.iter().copied().filter(may_go));
             });
@@ -145,7 +151,7 @@ impl<S: Site> Access<'_, S> {
         last.take_if(|it| (it.group, kind(&it.clearance)) != (group, kind(&clearance)));
         if last.is_none() {
             let mut own = match self.entrusts(clearance) {
-                true => self.site.queued(group).await?,
+                true => self.queued(group).await?,
                 false => Vec::new(),
             };
             let is_shut_out = !own.is_empty() && self.site.shuts_out(group, self.peer.did).await?;
@@ -263,7 +269,37 @@ impl<S: Site> Access<'_, S> {
         })
     }
 
+    /// The receipts that may be given. Those of the peer's own edits include the ones for the group's private logs.
     async fn receipts(
+        &self,
+        group: GroupId,
+        clearance: Clearance,
+        ids: Vec<EditId>,
+    ) -> Vec<Signed<Receipt>> {
+        let mut by_log = BTreeMap::<_, Vec<_>>::new();
+        self.site.with(|_, cargo| {
+            for id in ids {
+                let own = cargo.log_of(group, id).filter(|it| it.1 == self.peer.did);
+                by_log
+                    .entry(own.map_or(group, |it| it.0))
+                    .or_default()
+                    .push(id);
+            }
+        });
+        let mut receipts = Vec::new();
+        for (log, ids) in by_log {
+            let is_open = log == group || self.site.reads(log);
+            let clearance = if is_open {
+                clearance
+            } else {
+                Clearance::Outsider
+            };
+            receipts.extend(self.receipts_in(log, clearance, ids).await);
+        }
+        receipts
+    }
+
+    async fn receipts_in(
         &self,
         group: GroupId,
         clearance: Clearance,

@@ -22,6 +22,7 @@ mod giving;
 mod index;
 mod item;
 mod own;
+mod private;
 mod session;
 mod taking;
 
@@ -85,7 +86,12 @@ pub trait Site: Sync {
     ) -> impl Future<Output = Result<M::Output, Problem>> + Send;
     /// The member's edits to a group that have no verdict.
     fn queued(&self, group: GroupId) -> impl Future<Output = io::Result<Vec<Stamp>>> + Send;
-    /// The member's saved edits to a group whose texts the host has not said that it keeps.
+    /// The group's private logs that have such edits, whether or not the member may read them.
+    fn queued_within(&self, _: GroupId) -> impl Future<Output = io::Result<Vec<GroupId>>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
+    /// The member's saved edits to any log of a group whose texts the host has not said that it keeps.
     fn unconfirmed(&self, _: GroupId) -> impl Future<Output = io::Result<Vec<EditId>>> + Send {
         async { Ok(Vec::new()) }
     }

@@ -1,6 +1,8 @@
 //! A side's turn to take from a fellow member's server. It believes only signatures: the author's
 //! on an edit, and the host's on a frame or a verdict. A body must match its hash.
 
+use std::collections::BTreeMap;
+
 use hearth_core::wire::PostStatus;
 use hearth_core::wire::call::Body;
 use hearth_core::{
@@ -30,7 +32,7 @@ impl<L: Line> Session<L> {
                 self.take_survivors(site, group).await?;
             }
             // An edit that a frame settles still needs its receipt, for the attestation in that.
-            let own = site.queued(group).await?;
+            let own = access.queued(group).await?;
             // Frames come first: they may show that the peer has joined, or is banned.
             let fresh = site.with(|client, _| client.status(group).is_some_and(|it| it.fresh));
             let behind = access.cut_off || !fresh;
@@ -56,7 +58,7 @@ impl<L: Line> Session<L> {
         // A carrier tells even a member who has since been banned what became of their edits.
         for group in access.named.clone() {
             if !access.shared.contains(&group) && access.entrusts(access.last_known(group)) {
-                let own = site.queued(group).await?;
+                let own = access.queued(group).await?;
                 self.take_verdicts(site, group, &own, &own).await?;
             }
         }
@@ -146,7 +148,12 @@ impl<L: Line> Session<L> {
             .extend(logged.into_iter().filter(|it| !asked.contains(&it.id)));
         self.take_verdicts(site, group, &found.ours, &own).await?;
 
-        site.with(|_, cargo| found.theirs.retain(|stamp| cargo.lacks(group, *stamp)));
+        site.with(|_, cargo| {
+            found.theirs.retain(|stamp| {
+                let log = cargo.log_of(group, stamp.id).map_or(group, |it| it.0);
+                cargo.lacks(log, *stamp)
+            });
+        });
         if found.theirs.is_empty() {
             return Ok(0);
         }
@@ -171,20 +178,25 @@ impl<L: Line> Session<L> {
                 epoch: site.with(|client, _| client.known_epoch()),
             };
             let (mut edits, epoch) = self.fetch(&mut ids, question).await?;
-            edits.retain(|edit| edit.group == group);
+            edits.retain(|edit| access.takes(group, edit));
             let retracts = |it: &&Genuine| matches!(it.action, Action::Retract { .. });
             site.heed(&Vec::from_iter(edits.iter().filter(retracts)))
                 .await?;
             let (taken, refused) = site.with(|client, cargo| {
                 // A giver who has yet to hear of a loss cannot tell which bodies to withhold.
                 let is_behind = Some(epoch.unwrap_or(1)) < client.known_epoch();
-                for edit in &mut edits {
-                    edit.item.private |= !public;
-                    if is_behind || edit.uri().is_some_and(|it| client.is_barred(group, &it)) {
+                let mut by_log = BTreeMap::<_, Vec<_>>::new();
+                for mut edit in edits {
+                    let log = edit.group;
+                    edit.item.private |= !public || log != group;
+                    if is_behind || edit.uri().is_some_and(|it| client.is_barred(log, &it)) {
                         edit.item.body = None;
                     }
+                    by_log.entry(log).or_default().push(edit);
                 }
-                cargo.take(client, group, from, edits, &mut left_out)
+                let take = |(log, edits)| cargo.take(client, log, from, edits, &mut left_out);
+                let counts = by_log.into_iter().map(take);
+                counts.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
             });
             self.tally.taken += taken;
             left += refused;
@@ -252,7 +264,8 @@ impl<L: Line> Session<L> {
             Invalid::within("the number of receipts", receipts.len(), some.len())?;
             for signed in receipts {
                 let receipt = signed.verify(host)?;
-                if (receipt.group, receipt.epoch) == (group, epoch)
+                if group.contains_log(&receipt.group)
+                    && receipt.epoch == epoch
                     && signed.serial() >= serial
                     && is_whole(&receipt, host)
                 {

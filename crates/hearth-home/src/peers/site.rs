@@ -1,6 +1,6 @@
 //! This server, as one member's session with a peer sees it.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -90,9 +90,15 @@ impl Site for Resident {
         Ok(queued.await?)
     }
 
+    async fn queued_within(&self, group: GroupId) -> io::Result<Vec<GroupId>> {
+        let did = self.member.did;
+        let logs = move |db: &Connection| stamps::queued_within(db, &did, group);
+        Ok(self.peers.db.read(logs).await?)
+    }
+
     async fn unconfirmed(&self, group: GroupId) -> io::Result<Vec<EditId>> {
         let all = self.peers.db.read(unconfirmed::numbered).await?.into_iter();
-        let own = all.filter(|it| (it.1, it.2) == (group, self.member.did));
+        let own = all.filter(|it| group.contains_log(&it.1) && it.2 == self.member.did);
         Ok(own.map(|it| it.0).collect())
     }
 
@@ -123,13 +129,13 @@ impl Site for Resident {
         let trust = Vec::from_iter(groups.map(trust));
         let batch = self.peers.db.read(move |db| {
             let (epoch, mut bytes) = (settings::host(db)?.epoch, 0);
-            let (mut given, mut in_doubt) = (HashSet::new(), HashSet::new());
+            let (mut given, mut in_doubt) = (HashSet::new(), HashMap::new());
             for (group, known) in trust {
                 let is_known = match known {
                     ReadersKnown::IfNoneLost => returning::reopened(db, group, &did, 1)?.is_empty(),
                     known => known == ReadersKnown::Yes,
                 };
-                in_doubt.extend((!is_known).then_some(group));
+                in_doubt.insert(group, !is_known);
             }
             let mut batch = Batch {
                 epoch,
@@ -149,7 +155,10 @@ impl Site for Resident {
                         continue;
                     }
                     let stored = stored.unchainable_by(&device);
-                    let withheld = stored.withheld || in_doubt.contains(&stored.group);
+                    // A log that the member does not read goes by its group.
+                    let around = || in_doubt.iter().find(|it| it.0.contains_log(&stored.group));
+                    let doubt = in_doubt.get(&stored.group).or_else(|| Some(around()?.1));
+                    let withheld = stored.withheld || doubt == Some(&true);
                     let mut item = whole_item(db, stored, bare)?;
                     item.withheld = withheld;
                     item.attestations = attestations::not_given(db, id, &mut given)?;

@@ -43,25 +43,40 @@ pub(super) fn read(row: &Row) -> Result<Vec<EditId>, Error> {
 /// Guards the later texts by an edit that is about to get its first verdict, if that is a failure. A text
 /// whose own rejection has come first is among them, so that its member can be told why.
 pub(super) fn note(db: &Connection, id: EditId, verdict: Verdict) -> Result<(), Error> {
-    let Some(failed) = edits::get(db, id)?.filter(|it| it.fails_by(verdict)) else {
+    let Some(failed) = edits::get(db, id)? else {
         return Ok(());
     };
+    let is_failure = matches!(verdict, Verdict::Rejected(why)
+        if Exclusion::fails_by(why, failed.edit.first_sending().is_some()));
+    let guards_own = failed.fails_by(verdict);
+    let guards_private = is_failure && Exclusion::of_private_logs(&failed.edit.action).is_some();
+    if !(guards_own || guards_private) {
+        return Ok(());
+    }
     if !(failed.is_stranded() || failed.fate == Fate::Pending && !returning::holds(db, id)?) {
         return Ok(());
     }
     let sql = "INDEXED BY resendable_edits WHERE seq IS NULL AND NOT withdraws AND post NOT NULL
-               AND author = ? AND grp = ? AND id > ? AND coalesce(length(guards), 0) < ?
+               AND author = ? AND grp BETWEEN ? AND ? AND id > ? AND coalesce(length(guards), 0) < ?
                AND (pending AND place NOT IN (SELECT place FROM returns) OR refusal = ? OR reason = ?)";
     let (full, reason) = (KEPT * size_of::<EditId>(), Reason::DependencyRejected as u8);
     let params = (
         failed.author.as_str(),
-        failed.group.0,
+        failed.group.family().start().0,
+        failed.group.family().end().0,
         id.0,
         full,
         LOST,
         reason,
     );
-    for mut text in edits::select(db, sql, params)? {
+    let is_guarded = |it: &Stored| match it.group == failed.group {
+        true => guards_own,
+        false => guards_private && failed.group.contains_log(&it.group),
+    };
+    for mut text in edits::select(db, sql, params)?
+        .into_iter()
+        .filter(is_guarded)
+    {
         text.guard_by(id);
         let sql = "UPDATE edits SET guards = ? WHERE id = ?";
         execute(db, sql, (encode(&text.guards), text.id().0))?;

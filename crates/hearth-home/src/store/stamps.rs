@@ -110,6 +110,22 @@ pub(crate) fn queued(db: &Connection, author: &Did, group: GroupId) -> Result<Ve
     Ok(stamps.into_iter().flatten().collect())
 }
 
+/// The private logs of a group for which a member has pending edits.
+pub(crate) fn queued_within(
+    db: &Connection,
+    author: &Did,
+    group: GroupId,
+) -> Result<Vec<GroupId>, Error> {
+    let sql = "SELECT DISTINCT grp FROM edits INDEXED BY pending_edits
+               WHERE pending AND author = ? AND grp BETWEEN ? AND ?";
+    let (first, last) = group.family().into_inner();
+    let mut logs = rows(db, sql, (author.as_str(), first.0, last.0), |row| {
+        Ok(GroupId(row.get(0)?))
+    })?;
+    logs.retain(|it| *it != group && group.contains_log(it));
+    Ok(logs)
+}
+
 /// Reads an id, and then a column for each of `marks`.
 fn stamp(row: &Row, marks: &[u8]) -> Result<Stamp, Error> {
     let mut stamp = Stamp {

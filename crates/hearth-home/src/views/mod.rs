@@ -93,6 +93,14 @@ fn as_of(view: &View, stale: bool) -> AsOf {
 }
 
 impl Visit<'_> {
+    /// How long to wait for one of the group's private logs. They share its shard, so one wait in vain is enough.
+    pub(crate) fn patience_within(&self) -> Duration {
+        match self.confirmed {
+            true => CONFIRM_PATIENCE,
+            false => Duration::ZERO,
+        }
+    }
+
     /// The view and how current it is, if the member may see one.
     #[expect(clippy::expect_used, reason = "it was just seen")]
     pub(crate) fn view<'l>(&self, link: &'l mut Link) -> Result<(&'l View, AsOf), Error> {

@@ -36,6 +36,16 @@ pub(crate) fn text_of(body: &[u8]) -> Option<String> {
 
 impl Views {
     pub(crate) async fn read(&self, member: &Member, request: Read) -> Result<Timeline, Error> {
+        self.read_within(member, request, CONFIRM_PATIENCE).await
+    }
+
+    /// The same, with this `patience` for the view's confirmation.
+    pub(super) async fn read_within(
+        &self,
+        member: &Member,
+        request: Read,
+        patience: std::time::Duration,
+    ) -> Result<Timeline, Error> {
         let Read { before, limit, .. } = request;
         let limit = limit.min(PAGE_ITEMS as u32);
         let group = self.group_named(member, &request.group).await?;
@@ -46,7 +56,7 @@ impl Views {
         let pending_in =
             |channel| (self.db).read(move |db| pending_posts(db, (&did, group), channel, limit));
         let mut own = pending_in(likely).await?;
-        let visit = self.visit(member, group, CONFIRM_PATIENCE).await?;
+        let visit = self.visit(member, group, patience).await?;
         let Some(outlook) = self.outlook(member, group).await? else {
             return Err(self.unseen(visit));
         };
@@ -58,7 +68,7 @@ impl Views {
                 channel,
                 ..request
             };
-            return Box::pin(self.read(member, request)).await;
+            return Box::pin(self.read_within(member, request, visit.patience_within())).await;
         }
         let channel = channel.id;
         if likely != Some(channel) {

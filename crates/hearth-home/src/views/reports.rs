@@ -13,7 +13,7 @@ use crate::Error;
 use crate::api::{GetReason, GivenReason, ListReports, OpenReport, Read, Reports};
 use crate::members::Member;
 
-/// How many reports, open or not, one answer looks through.
+/// How many reports, open or not, one answer looks through, beside pages that have no open one.
 const LOOKED_AT: u32 = 1000;
 
 /// What a report says. It has no word of the post's text, which only that post's log may give.
@@ -68,13 +68,24 @@ impl Views {
             }
         }
         let within = Within::reports(group);
-        let read = Read {
-            group: within.log().to_string(),
-            channel: within.channel.to_string(),
-            before: request.before,
-            limit: LOOKED_AT,
+        let mut before = request.before;
+        let found = loop {
+            let read = Read {
+                group: within.log().to_string(),
+                channel: within.channel.to_string(),
+                before,
+                limit: LOOKED_AT,
+            };
+            let found = (self.read_within(member, read, visit.patience_within())).await?;
+            // Any number of closed reports may stand before an open one.
+            before = found.before;
+            if before.is_none()
+                || found.as_of.stale
+                || found.posts.iter().any(|it| !it.is_withdrawn())
+            {
+                break found;
+            }
         };
-        let found = self.read(member, read).await?;
         let open = found
             .posts
             .into_iter()

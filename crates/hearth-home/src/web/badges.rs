@@ -18,8 +18,9 @@ use crate::store::notify_levels;
 use crate::views::{CONFIRM_PATIENCE, channel_in};
 use crate::web::App;
 
-/// How long it waits for the pages and texts that it takes to tell, and the pause between looks.
+/// How long it waits for the pages and texts that it takes to tell, with and without the host, and the pause between looks.
 const PATIENCE: Duration = Duration::from_secs(10);
+const STALE_PATIENCE: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(20);
 
 impl App {
@@ -62,11 +63,17 @@ impl App {
         let logs = self.link.lock().followed_logs(group, &member.did);
         let is_seen = |it: &_| self.link.lock().view_for(*it, &member.did).is_some();
         let seen = logs.all().skip(1).filter(is_seen);
-        let visits = join_all(seen.map(|it| self.views.visit(member, it, CONFIRM_PATIENCE))).await;
+        let visits =
+            join_all(seen.map(|it| self.views.visit(member, it, visit.patience_within()))).await;
         let is_confirmed = are_open && visits.iter().flatten().all(|it| it.confirmed);
         let (tab, deadline) = (
             Tab::new(self.clone(), member.did),
-            Instant::now() + PATIENCE,
+            Instant::now()
+                + if is_confirmed {
+                    PATIENCE
+                } else {
+                    STALE_PATIENCE
+                },
         );
         let (unread, is_partial) = loop {
             tab.reading.refresh().await?;

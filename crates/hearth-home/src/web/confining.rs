@@ -10,7 +10,7 @@ use serde_json::{Map, Value};
 use crate::Error;
 use crate::api::{Change, Method, Span, Write, app_method};
 use crate::store::edits;
-use crate::views::Sought;
+use crate::views::{CONFIRM_PATIENCE, Sought};
 use crate::web::App;
 use crate::writes::posts_named;
 
@@ -45,7 +45,17 @@ impl App {
         let named = Named::deserialize(&fields).map_err(invalid)?;
         let member = self.members.member(Some(did.as_str())).await?;
         let is_inside = move |log: &GroupId| log.is_covered_by(&[group].into());
-        let meant = match named.group {
+        // Otherwise it would be told the edits that another program has made with the same key.
+        let once = named.once.filter(|_| method == Write::NAME);
+        let once = once.map(|it| format!("{group} {it}"));
+        let mut is_repeat = false;
+        if let Some(once) = once {
+            let written = self.writes.written_for(&member, &once).await?;
+            // It gets its first answer, whatever has become of the names and posts in it.
+            is_repeat = written.is_some_and(|it| it.edits.iter().all(|it| is_inside(&it.group)));
+            fields.insert("once".into(), once.into());
+        }
+        let meant = match named.group.filter(|_| !is_repeat) {
             Some(text) => self.views.group_named(&member, &text).await.ok(),
             None => Some(group),
         };
@@ -63,14 +73,17 @@ impl App {
             Some(change) => posts.extend(posts_named(change)),
             None => {}
         }
-        if let Some(once) = named.once.filter(|_| method == Write::NAME) {
-            // Otherwise it would be told the edits that another program has made with the same key.
-            fields.insert("once".into(), format!("{group} {once}").into());
-        }
-        for post in posts {
-            let log = self.views.seek_in(&member, meant, post).await;
-            let log = log.ok().and_then(Sought::found);
-            log.filter(is_inside).ok_or_else(refusal)?;
+        for post in posts.into_iter().filter(|_| !is_repeat) {
+            let sought = self.views.seek_in(&member, meant, post);
+            match self.link.unless_silent(CONFIRM_PATIENCE, sought).await {
+                Some(Ok(Sought::Found(log))) if is_inside(&log) => {}
+                None | Some(Ok(Sought::Unknown)) => {
+                    return Err(Error::Unavailable(format!(
+                        "the host cannot say now whether the post {post} is in this token's group; try again"
+                    )));
+                }
+                Some(Ok(Sought::Found(_) | Sought::Absent) | Err(_)) => return Err(refusal()),
+            }
         }
         if !ids.is_empty() {
             let are_inside = self.db.read(move |db| {

@@ -67,25 +67,33 @@ impl App {
         self.db
             .write(move |db| complaints::close(db, group, post, &reporter))
             .await?;
-        let list = ListReports {
-            group: group.to_string(),
-            before: None,
-        };
         let log = Within::reports(self.link.lock().group_around(group)).log();
-        for it in self.views.reports(member, list).await?.reports {
-            if it.uri.owner == reporter && it.post.is_some_and(|it| it.post == post) {
-                self.write_to(
-                    member,
-                    log,
-                    Change::Hide {
-                        post: it.uri,
-                        on: true,
-                    },
-                )
+        let (mut before, mut is_found, mut is_stale) = (None, false, false);
+        loop {
+            let group = group.to_string();
+            let page = self
+                .views
+                .reports(member, ListReports { group, before })
                 .await?;
+            for it in page.reports {
+                if it.uri.owner == reporter && it.post.is_some_and(|it| it.post == post) {
+                    let (post, on) = (it.uri, true);
+                    self.write_to(member, log, Change::Hide { post, on })
+                        .await?;
+                    is_found = true;
+                }
+            }
+            (before, is_stale) = (page.before, is_stale || page.as_of.stale);
+            if before.is_none() {
+                break;
             }
         }
-        Ok(Done {})
+        match is_stale && !is_found {
+            true => Err(Error::Unavailable(
+                "the host cannot say now whether that report is open; try again".into(),
+            )),
+            false => Ok(Done {}),
+        }
     }
 
     async fn write_to(

@@ -251,6 +251,7 @@ impl Writes {
     ) -> Result<Vec<EditState>, Error> {
         is_visible(&writing.action)?;
         let joins = matches!(writing.action, Action::Join { .. } | Action::RequestJoin {});
+        let first_report = self.first_report(member, group, &writing.action).await?;
         let edit = self.intake.prepare(&member.device, Some(group), writing)?;
         let retracted = edit.stored.retracts();
         let mut prepared = vec![Prepared { parts, ..edit }];
@@ -263,6 +264,13 @@ impl Writes {
                         .prepare(&member.device, Some(group), retraction)?,
                 );
             }
+        }
+        if let Some(post) = first_report {
+            let retraction = super::writing(Action::Retract { post });
+            prepared.push(
+                self.intake
+                    .prepare(&member.device, Some(group), retraction)?,
+            );
         }
         if joins {
             prepared.extend(self.intake.revocations_for(member, group).await?);

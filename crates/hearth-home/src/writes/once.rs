@@ -55,7 +55,7 @@ pub(super) fn answer(
 
 impl Writes {
     /// What was written for a caller's key, if anything.
-    pub(super) async fn written_for(
+    pub(crate) async fn written_for(
         &self,
         member: &Member,
         once: &str,

@@ -1,12 +1,14 @@
 //! Reporting a post, and giving the reason for a ban, a removal or a timeout.
 
-use hearth_core::{Action, GroupId, Invalid, PostUri, Standing, Within, text};
+use hearth_client::View;
+use hearth_core::{Action, EditId, GroupId, Invalid, PostUri, Standing, Within, text};
 
 use super::Writes;
 use super::texts::{Composed, Matter};
 use crate::Error;
 use crate::api::Change;
 use crate::members::Member;
+use crate::store::edits::{self, Fate, Stored};
 use crate::views::reports::Accusation;
 
 /// Characters in a report's reason, at most.
@@ -37,6 +39,30 @@ impl Change {
 }
 
 impl Writes {
+    /// The report that an action abandons, if that may be its group's first. Only a report founds their log, so it is
+    /// sent all the same. It must be retracted too, which erases its text.
+    pub(super) async fn first_report(
+        &self,
+        member: &Member,
+        log: GroupId,
+        action: &Action,
+    ) -> Result<Option<EditId>, Error> {
+        let &Action::Abandon { edit } = action else {
+            return Ok(None);
+        };
+        let own = self.db.read(move |db| edits::get(db, edit)).await?;
+        let own = own.filter(|it| (it.group, it.author) == (log, member.did) && it.seq().is_none());
+        let mut link = self.link.lock();
+        let group = link.group_around(log);
+        let is_report = |it: Stored| {
+            it.edit.action.posts_to() == Some(Within::reports(group).channel)
+                && (it.fate == Fate::Pending || it.is_stranded())
+        };
+        let core = link.view_for(group, &member.did).and_then(View::core);
+        let is_founded = core.is_some_and(|it| it.has_reports);
+        Ok((own.is_some_and(is_report) && !is_founded).then_some(edit))
+    }
+
     /// The report of a post in `log`, and the log that it goes to.
     pub(super) fn report(
         &self,

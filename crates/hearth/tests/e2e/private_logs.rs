@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hearth_home::api::{GetThread, Write};
+use hearth_home::api::{CloseReport, GetThread, Write};
 use serde_json::json;
 
 use crate::harness::{Cli, Dev, Fields, PATIENCE, eventually, slow_link};
@@ -192,4 +192,126 @@ fn a_fresh_thread_has_every_reply_that_its_post_counts() {
             }
         }
     });
+}
+
+#[test]
+fn leaving_and_closing_wait_for_earlier_edits_in_private_logs() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_with(&[&holder]);
+    open_back_room(&owner, group, &[&holder]);
+    let uri = &owner.post(group, "rude");
+    holder.texts(group);
+    dev.go_offline("home-b");
+    // The second waits out the reports' slow mode.
+    let mut edits = Vec::from(["one", "two"].map(|it| holder.queue(&["report", uri, it])));
+    edits.push(holder.queue(&["leave", group]));
+    dev.go_offline("home-a");
+    edits.extend((0..20).map(|_| owner.queue(&["post", group, "back", "last words"])));
+    edits.push(owner.queue(&["channel", "close", group, "back"]));
+    ["home-a", "home-b"].iter().for_each(|it| dev.go_online(it));
+    for (place, edit) in edits.iter().enumerate() {
+        let author = if place < 3 { &holder } else { &owner };
+        assert_eq!(author.verdict(edit)["status"], "saved", "{edit}");
+    }
+}
+
+#[test]
+fn a_report_does_not_pass_its_authors_failed_ban_of_a_moderator() {
+    let mut dev = Dev::start();
+    let (owner, one) = dev.members();
+    let other = dev.add_home("other");
+    let group = &owner.found_with(&[&one, &other]);
+    owner.ok(&["role", "create", group, "mods", "--permissions", "hide,ban"]);
+    for holder in [&one, &other] {
+        owner.ok(&["role", "give", group, "mods", &holder.did()]);
+    }
+    let uri = &other.post(group, "rude");
+    one.texts(group);
+    dev.go_offline("home-b");
+    let ban = one.queue(&["ban", group, &other.did()]);
+    let report = one.queue(&["report", uri, "now that they are gone"]);
+    dev.go_online("home-b");
+    assert_eq!(one.verdict(&ban)["status"], "rejected");
+    assert_eq!(one.verdict(&report)["reason"], "dependency_rejected");
+}
+
+#[test]
+fn a_groups_first_report_can_be_abandoned() {
+    let mut dev = Dev::start();
+    let (owner, reporter) = dev.members();
+    let group = &owner.found_with(&[&reporter]);
+    let uri = &owner.post(group, "fine");
+    reporter.texts(group);
+    dev.go_offline("home-b");
+    let report = reporter.queue(&["report", uri, "a mistaken charge"]);
+    reporter.queue(&["abandon", &report.text("id")]);
+    dev.go_online("home-b");
+    eventually("all has its verdict", || {
+        reporter.ok(&["status"])["pending"] == 0
+    });
+    assert!(reasons(&owner, group).is_empty());
+    assert!(dev.files_holding("home-a", "mistaken charge").is_empty());
+}
+
+#[test]
+fn any_peer_carries_a_former_holders_retraction_and_only_a_moderator_a_report() {
+    let mut dev = Dev::start();
+    let (owner, bob) = dev.members();
+    let plain = dev.add_home("plain");
+    let group = &owner.found_with(&[&bob, &plain]);
+    open_back_room(&owner, group, &[&bob]);
+    let target = &owner.post(group, "rude");
+    owner.ok(&["report", target, "earlier"]);
+    let uri = &bob.ok(&["post", group, "back", "regretted"]).text("uri");
+    owner.ok(&["role", "take", group, "staff", &bob.did()]);
+    for member in [&bob, &plain] {
+        member.texts(group);
+        member.fresh(&["members", group]);
+    }
+    dev.go_offline("home-b");
+    let retraction = bob.queue(&["retract", uri]);
+    let report = bob.queue(&["report", target, "secret charge"]);
+
+    for (peer, edit) in [(&plain, &retraction), (&owner, &report)] {
+        assert_eq!(bob.edit(edit)["status"], "pending");
+        bob.add_peer(peer);
+        eventually("it is carried", || {
+            bob.run(&["peer", "sync"]);
+            bob.edit(edit)["status"] == "saved"
+        });
+    }
+    assert_eq!(
+        standing(&owner, group),
+        ["rude", "secret charge", "earlier"]
+    );
+    assert!(dev.files_holding("plain", "secret charge").is_empty());
+}
+
+#[test]
+fn a_report_is_found_and_closed_behind_a_thousand_later_ones() {
+    let dev = Dev::start();
+    let (owner, reporter) = dev.members();
+    let group = &owner.found_with(&[&reporter]);
+    let post = owner.ok(&["post", group, "general", "rude"]);
+    reporter.ok(&["report", &post.text("uri"), "the first"]);
+    let api = owner.api();
+    let write = |change| {
+        let request = serde_json::from_value(json!({"group": group, "change": change}));
+        api.call::<Write>(&request.unwrap()).unwrap().edits[0].uri
+    };
+    let raid = json!({"report": {"post": post["uri"], "reason": "a raid"}});
+    let later = Vec::from_iter((0..1000).map(|_| write(raid.clone())));
+    eventually("all are saved", || owner.run(&["flush"]).code == 0);
+    let close = json!({"group": group, "post": post["id"], "reporter": reporter.did()});
+    api.call::<CloseReport>(&serde_json::from_value(close).unwrap())
+        .unwrap();
+    reporter.ok(&["report", &post.text("uri"), "the last"]);
+    for uri in later {
+        write(json!({"retract": {"post": uri}}));
+    }
+    eventually("all are saved", || owner.run(&["flush"]).code == 0);
+    assert_eq!(reasons(&owner, group), ["the last"]);
+    let older = owner.fresh(&["reports", group, "--before", "1001"]);
+    assert!(older.column("reports", "reason").is_empty() && older["before"].is_null());
 }

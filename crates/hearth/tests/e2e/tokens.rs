@@ -235,3 +235,23 @@ fn what_a_token_posts_is_marked_as_a_bots_for_every_reader_and_stays_so() {
     let entries = lines.iter().filter(|it| it["event"] == "entry");
     assert!(entries.map(|it| it["bot"] == true).eq([true, false]));
 }
+
+#[test]
+fn a_token_for_one_group_repeats_its_reply_while_the_host_is_away() {
+    let mut dev = Dev::start();
+    let (owner, bot) = dev.members();
+    let group = &owner.found_with(&[]);
+    let question = owner.post(group, "a question");
+    // So that the question is not among the posts that a new view holds.
+    owner.queue_posts(group, 300);
+    eventually("all are saved", || owner.run(&["flush"]).code == 0);
+    bot.ok(&["join", group]);
+    let program = Program::of(&bot, &["--group", group]);
+    let reply = json!({"post": {"channel": "general", "text": "an answer", "parent": question}});
+    let write = |once: &str| program.call("write", json!({"change": reply, "once": once}));
+    eventually("it is written", || write("first").0 == 200);
+    let first = write("first").1;
+    crate::harness::NODES.iter().for_each(|it| dev.kill(it));
+    assert_eq!(write("first").1["edits"][0]["id"], first["edits"][0]["id"]);
+    assert_ne!(write("second").0, 403);
+}

@@ -2,7 +2,7 @@
 
 use hearth_core::rules::Exclusion;
 use hearth_core::rules::seal::outlasts_a_closing;
-use hearth_core::{Action, Class, Did, Edit, EditId, Profile, text};
+use hearth_core::{Action, Class, Did, Edit, EditId, Profile, Within, text};
 
 use crate::outbox::edit::subject;
 
@@ -26,6 +26,15 @@ pub(super) enum Move {
     Joins,
     /// Leaves, or hands the group over.
     Departs,
+}
+
+/// Where an edit in a group's log may end its author's right to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// In the channel that it names.
+    Channel,
+    /// In any private log.
+    Any,
 }
 
 /// The kind of an [`Exclusion`].
@@ -63,11 +72,16 @@ pub(super) struct Mark {
     pub(super) pin: Option<u64>,
     /// The channel, if it is a post.
     pub(super) channel: Option<u64>,
+    /// Whether that is a log of reports.
+    pub(super) is_report: bool,
     pub(super) moves: Option<Move>,
     /// Whether it ends someone's right to read.
     pub(super) is_barrier: bool,
     /// Whom it shuts out, if it is not a revocation.
     pub(super) closing: Option<Closing>,
+    pub(super) ending: Option<Ending>,
+    /// Whether it may take a reader from a private log.
+    pub(super) dismisses: bool,
     pub(super) is_resend: bool,
     pub(super) has_body: bool,
     /// Whether it is moderation or may take a right away, so that a seal or a suspension may let it through.
@@ -94,6 +108,10 @@ impl Mark {
                 Action::SetProfile { profile, .. } => !(profile.public && profile.open),
                 other => other.class() == Class::Moderation,
             };
+        let limits_channel = matches!(
+            action,
+            Action::CloseChannel { .. } | Action::LimitChannel { .. }
+        );
         let may_open = outlasts_a_closing(action, &Profile::default());
         Self {
             rank,
@@ -106,6 +124,8 @@ impl Mark {
             switch: switch(action),
             pin: pin(action),
             channel: action.posts_to().map(subject),
+            is_report: (action.posts_to())
+                .is_some_and(|it| it == Within::reports(it.founded_group()).channel),
             moves: match action {
                 Action::Found { .. } => Some(Move::Founds),
                 Action::Join { .. } | Action::RequestJoin {} => Some(Move::Joins),
@@ -149,6 +169,10 @@ impl Mark {
             },
             is_barrier: closing.is_some() || matches!(action, Action::RevokeKey { .. }),
             closing,
+            ending: (resigns || matches!(action, Action::HandOver { .. }))
+                .then_some(Ending::Any)
+                .or(limits_channel.then_some(Ending::Channel)),
+            dismisses: Exclusion::of_private_logs(action).is_some(),
             has_body: action.content().is_some(),
             may_pass_seal,
             may_pass_ended_seal: may_pass_seal || !(may_open || resigns),

@@ -10,10 +10,10 @@ use hearth_core::{EditId, limits};
 use super::{FIRST_NEW, Order};
 
 impl Order {
-    /// The time for a new edit, by a clock that says `now_us`.
-    pub(in crate::outbox) fn date(&self, now_us: u64) -> u64 {
+    /// The time for a new edit, by a clock that says `now_us`. Only its date orders it with these, if it `is_elsewhere`.
+    pub(in crate::outbox) fn date(&self, now_us: u64, is_elsewhere: bool) -> u64 {
         match self.newest.map(|it| it.created_us()) {
-            Some(last_us) if now_us < last_us + u64::from(self.is_shared) => {
+            Some(last_us) if now_us < last_us + u64::from(self.is_shared || is_elsewhere) => {
                 (last_us + 1).min(limits::TIME_MAX)
             }
             _ => now_us,

@@ -15,6 +15,8 @@
 //! seal learns from it whom to wait for. So it is ordered only with the edits that set the same thing,
 //! and ahead of posts if it ends someone's right to read.
 //!
+//! A private log has an order of its own, which is [tied](across) to its group's.
+//!
 //! Nothing here is stored. It all follows from the pending edits in their order and from the host's
 //! answers, so it is the same after a restart.
 
@@ -24,6 +26,7 @@
     reason = "each place in its indexes is that of a listed edit"
 )]
 
+mod across;
 mod mark;
 mod merging;
 mod plan;
@@ -34,9 +37,11 @@ use foldhash::{HashMap, HashSet};
 use hearth_core::page::Core;
 use hearth_core::rules::Exclusion;
 use hearth_core::{
-    Action, Did, Edit, EditId, Own, PublicKey, Reason, Retry, Signature, Verdict, Wait,
+    Action, Did, Edit, EditId, GroupId, Own, PublicKey, Reason, Retry, Signature, Verdict, Wait,
 };
 
+use self::across::Across;
+pub(super) use self::across::Holds;
 use self::mark::{Closing, Mark, Move, Rank};
 use self::plan::Plan;
 use super::edit::subject;
@@ -178,6 +183,7 @@ pub(super) struct Order {
     /// Whether an edit has come after one that was written later.
     is_unsorted: bool,
     plan: Plan,
+    across: Across,
     /// Whether the plan must be made anew before it is used.
     pub(super) is_stale: bool,
     /// How many edits have ended.
@@ -257,6 +263,7 @@ impl Order {
         let is_taken_back = self.veto(Withdrawn::Edit(id)).is_some();
         let is_revoked =
             mark.rank != Rank::Withdrawal && self.veto(Withdrawn::Key(subject(key))).is_some();
+        self.across.add(id, &mark);
         let entry = Entry {
             id,
             mark,
@@ -294,10 +301,12 @@ impl Order {
         }
     }
 
-    /// Learns from the group's core whether a post's channel is slow.
-    pub(super) fn look_at(&mut self, core: Option<&Core>, action: &Action) {
-        if let (Action::Post { channel, .. }, Some(core)) = (action, core)
-            && core.channel(channel).is_some_and(|(_, it)| it.slow > 0)
+    /// Learns from a log's core whether a post's channel is slow. A private log that is not read here may be,
+    /// as that of the reports always is.
+    pub(super) fn look_at(&mut self, log: GroupId, core: Option<&Core>, action: &Action) {
+        let is_slow = |core: &Core, id| core.channel(id).is_some_and(|(_, it)| it.slow > 0);
+        if let Action::Post { channel, .. } = action
+            && core.map_or(log.is_channel(), |it| is_slow(it, channel))
         {
             self.note_slow(subject(channel));
         }
@@ -334,6 +343,9 @@ impl Order {
 
     /// An edit has its verdict, or will never get one from this client.
     pub(super) fn end(&mut self, id: EditId, verdict: Option<Verdict>) {
+        if verdict.is_some() {
+            self.note_unknown(false);
+        }
         if let Some(withdrawn) = self.withdrawals.remove(&id) {
             let prospect = match verdict {
                 Some(Verdict::Rejected(it)) if it.reason == Reason::KeyRevoked => Prospect::Sound,
@@ -349,6 +361,7 @@ impl Order {
         };
         let entry = self.entries.remove(&place).expect("a listed edit");
         self.plan.remove(place, &entry.mark);
+        self.across.end(&id);
         self.ends += 1;
         let is_in_turn = verdict.is_some()
             && entry.gate == Gate::Open
@@ -384,6 +397,9 @@ impl Order {
     /// is known to have lost data.
     pub(super) fn hear(&mut self, id: EditId, retry: Retry, sent: Sending, has_lost: bool) {
         self.merge();
+        if retry.why == Wait::UnknownGroup {
+            self.note_unknown(true);
+        }
         let Some(&place) = self.places.get(&id) else {
             return;
         };
@@ -600,9 +616,11 @@ impl Order {
     }
 
     /// The one whose verdict an edit waits for. A founding waits for none, since without it the group
-    /// could decide none. What returns after a loss was saved before its key was revoked.
+    /// could decide none, and a report founds its log if there is none.
+    /// What returns after a loss was saved before its key was revoked.
     fn veto_on(&self, entry: &Entry) -> Option<EditId> {
-        if entry.mark.moves == Some(Move::Founds) {
+        if entry.mark.moves == Some(Move::Founds) || entry.mark.is_report && self.across.is_unknown
+        {
             return None;
         }
         let heeds_key = entry.mark.rank != Rank::Withdrawal && !entry.is_apart;
@@ -624,6 +642,10 @@ impl Order {
 
     fn entry_mut(&mut self, place: Place) -> &mut Entry {
         self.entries.get_mut(&place).expect("a listed edit")
+    }
+
+    fn note_unknown(&mut self, is_unknown: bool) {
+        self.is_stale |= std::mem::replace(&mut self.across.is_unknown, is_unknown) != is_unknown;
     }
 
     fn note_slow(&mut self, channel: u64) {

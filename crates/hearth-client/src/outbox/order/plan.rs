@@ -347,7 +347,8 @@ impl Order {
         let link = after.filter(|_| !is_free).map(|it| &self.entries[&it]);
         let held_link = link.filter(|it| matches!(it.gate, Gate::Held(_)));
         let need = held_for.map(|it| &self.entries[&it]).or(held_link);
-        let gate = match need.map(|it| it.id).or_else(|| self.veto_on(entry)) {
+        let need = need.map(|it| it.id).or_else(|| self.veto_on(entry));
+        let gate = match need.or_else(|| self.across.hold_on(entry)) {
             Some(need) => Gate::Held(need),
             None if is_cut => Gate::Unchained,
             None => Gate::Open,

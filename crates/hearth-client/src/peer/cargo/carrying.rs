@@ -158,13 +158,21 @@ impl Hold {
             }
         }
         if !ids.is_empty() {
-            let question = GetVerdicts {
+            let reader = client.reader(group).cloned();
+            let mut question = GetVerdicts {
                 group,
                 ids: ids.clone(),
                 runs: Vec::new(),
                 signed: true,
             };
-            let reader = client.reader(group).cloned();
+            // Someone who does not read a private log is answered for the runs that they can show.
+            if reader.is_none() && group.is_channel() {
+                let held = question
+                    .ids
+                    .drain(..)
+                    .filter_map(|it| self.parcels.get(&it));
+                question.runs = held.map(|it| it.parcel.run.clone()).collect();
+            }
             trips.asking = Some((
                 client.call(Call::GetVerdicts(question), reader.as_ref()),
                 ids,

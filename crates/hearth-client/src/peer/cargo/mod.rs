@@ -238,6 +238,15 @@ impl Cargo {
             .collect()
     }
 
+    /// The log of a group in which an edit is held, and its author.
+    pub(super) fn log_of(&self, group: GroupId, id: EditId) -> Option<(GroupId, Did)> {
+        let mut holds = self
+            .holds
+            .range(group.family())
+            .filter(|it| group.contains_log(it.0));
+        holds.find_map(|(log, hold)| Some((*log, hold.parcels.get(&id)?.author)))
+    }
+
     /// Whether a peer that has `stamp` has something that would be taken.
     #[expect(clippy::indexing_slicing, reason = "a group with a parcel has a hold")]
     pub(super) fn lacks(&self, group: GroupId, stamp: Stamp) -> bool {
@@ -285,9 +294,11 @@ impl Cargo {
         edits: Vec<Genuine>,
         left_out: &mut LeftOut,
     ) -> (u64, u64) {
-        let Some((since, mut retracted)) =
-            client.view(group).map(|it| (it.seq(), retracted_in(it)))
-        else {
+        // A withdrawal has no body, so no view need watch for its retraction.
+        let withdraws = |it: &Genuine| it.action.class() == Class::Withdrawal;
+        let unseen = (group.is_channel() && edits.iter().all(withdraws)).then(Default::default);
+        let seen = client.view(group).map(|it| (it.seq(), retracted_in(it)));
+        let Some((since, mut retracted)) = seen.or(unseen) else {
             return (0, 0);
         };
         let retractions = edits

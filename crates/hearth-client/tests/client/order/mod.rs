@@ -348,6 +348,31 @@ fn moderation_is_saved_while_a_suspension_holds_up_what_was_written_before_it() 
 }
 
 #[test]
+fn a_ban_passes_a_suspension_though_a_live_post_and_a_change_to_private_wait_for_it() {
+    let mut world = World::online();
+    world.health = [Health::Suspended; 3];
+    let (replaces, profile) = (world.host.ledger.entries[0].id, Profile::default());
+    let private = Action::SetProfile {
+        replaces,
+        profile: Profile {
+            name: "Makers".into(),
+            ..profile
+        },
+        saw: None,
+        shuts: true,
+    };
+    world.post("owner", "held");
+    for action in [private.clone(), private] {
+        world.run(5_000);
+        world.write("owner", action);
+    }
+    world.run(5_000);
+    let banned = world.write("owner", ban("bob", true));
+    world.run(45_000);
+    world.seq_of(banned);
+}
+
+#[test]
 fn another_devices_edits_that_arrive_out_of_order_are_all_decided_and_no_post_passes_a_ban() {
     let (mut laptop, mut world, other) = (World::offline(), World::online(), device("owner"));
     let actions = [
