@@ -41,6 +41,8 @@ What must hold is as before. When `Report::Flushed(i)` is made, the state at `i`
 6. **Checkpoints that are dropped were never reported.** A rewind, snapshot or discard drops those that wait. The log still has their commands, so that is the same as a crash before the round.
 7. **The rest stays.** A checkpoint is given to the machine only once a majority agrees on it, or it is marked unchecked. `before_flush` is called for each shard before its blocks are written.
 
+A start may find no room for a record, since a power cut takes back the room of what was not synced. The bytes then stay in memory, where reads find them, and the redo files stay until they are written (`unwritten.rs`).
+
 A redo file can rot like any other. That matters only if the power also fails before the system has written the files themselves, which takes about half a minute. Those then fail their checksums, and are mended or fetched like any damage.
 
 `tests/machine/rounds.rs` cuts the power between any two writes of a life with rounds, merges, settling and snapshots, in three ways each, and again during the next start.

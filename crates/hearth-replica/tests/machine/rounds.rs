@@ -315,6 +315,42 @@ fn a_disk_that_fills_at_any_write_of_a_round_loses_nothing() {
 }
 
 #[test]
+fn a_node_that_starts_on_a_full_disk_after_a_power_cut_has_all_that_was_stored() {
+    let model = history(3);
+    let last = alone(&model, 3);
+    for seed in 0..20 {
+        let mut host = Host::new(3);
+        host.apply(&model, 2).unwrap();
+        host.work().unwrap();
+        host.disk.set_capacity_bytes(0);
+        // Nothing can be written by either start.
+        for _ in 0..2 {
+            host = host.crash(seed, u64::MAX);
+            host.idle().unwrap();
+            assert!(host.machine.flushed().into_values().eq([4; 3]));
+        }
+        host.apply(&model, 3).unwrap();
+        host.work().unwrap();
+        host.disk.set_capacity_bytes(1 << 30);
+        host.idle().unwrap();
+        assert!(host.machine.flushed().into_values().eq([6; 3]));
+        host.crash(seed, 0).check(&model, &last);
+    }
+}
+
+#[test]
+fn a_bad_sector_under_a_redo_file_harms_only_its_own_copy() {
+    let (model, mut host) = (history(2), Host::new(3));
+    host.apply(&model, 2).unwrap();
+    host.work().unwrap();
+    drop(host.machine);
+    host.disk.ruin_sector("7-3.blocks", 20);
+    let host = Host::open(host.disk, 3).unwrap();
+    assert!(host.machine.flushed().into_values().eq([4; 3]));
+    model.check_checkpoints(&host.machine);
+}
+
+#[test]
 fn a_redo_file_that_is_deleted_while_in_use_is_not_needed_after_the_next_upkeep() {
     let (model, mut host) = (history(2), Host::new(3));
     host.apply(&model, 2).unwrap();

@@ -48,6 +48,8 @@ struct Inode {
     born: u64,
     /// A place that cannot be read until it is written again.
     unreadable: Option<u64>,
+    /// Whether writing it fails too.
+    is_ruined: bool,
     /// One that will be so once the system has dropped its copy.
     rotten: Option<u64>,
 }
@@ -131,7 +133,15 @@ impl MemoryDisk {
         inode.expect("a name has its file").unreadable = Some(offset);
     }
 
-    /// The same, but readers go on getting the system's copy until it is [dropped](File::uncache).
+    /// The same for good: writes of that place fail too.
+    pub fn ruin_sector(&self, name: &str, offset: u64) {
+        self.spoil_sector(name, offset);
+        let device = &mut *self.device.lock();
+        let inode = device.inodes.get_mut(&device.names[&self.path(name)]);
+        inode.expect("a name has its file").is_ruined = true;
+    }
+
+    /// A spoilt sector of which readers go on getting the system's copy until it is [dropped](File::uncache).
     pub fn spoil_cached_sector(&self, name: &str, offset: u64) {
         let device = &mut *self.device.lock();
         let inode = device.inodes.get_mut(&device.names[&self.path(name)]);
@@ -322,9 +332,15 @@ impl File for MemoryFile {
         }
         self.change(|inode, free_bytes| {
             let place = offset..offset + bytes.len() as u64;
+            if inode.is_ruined && inode.unreadable.is_some_and(|at| place.contains(&at)) {
+                return Err(rustix::io::Errno::IO.into());
+            }
             inode.unreadable.take_if(|at| place.contains(at));
             let (start, size) = (offset as usize, inode.seen.len());
             let room = (size + free_bytes as usize).saturating_sub(start);
+            if start > size + free_bytes as usize {
+                return Err(ErrorKind::StorageFull.into());
+            }
             let end = start + bytes.len().min(room);
             inode.dirty_from = inode.dirty_from.min(start).min(size);
             inode.seen.resize(size.max(end), 0);

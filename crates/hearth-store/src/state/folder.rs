@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind};
 use super::keys::SpaceNo;
 use crate::ShardId;
 use crate::disk::Disk;
-use crate::file::Extent;
+use crate::file::{Extent, is_unreadable};
 use crate::layers::Span;
 
 pub(super) const LOG: &str = "blocks";
@@ -131,10 +131,10 @@ pub(super) fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     }
 }
 
-/// Syncs a file, unless it is gone. Says whether it did.
+/// Syncs a file, unless it is gone or cannot be opened for a bad sector. Says whether it did.
 pub(super) fn sync_if_there(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     match disk.open(name) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) if error.kind() == ErrorKind::NotFound || is_unreadable(&error) => Ok(false),
         file => file?.sync().map(|()| true),
     }
 }

@@ -42,6 +42,7 @@ mod stopped;
 mod store;
 mod stored;
 mod transfer;
+mod unwritten;
 mod veil;
 mod verdicts;
 

@@ -18,12 +18,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::unwritten::Unwritten;
 use super::{Store, folder};
 use crate::Error;
 use crate::codec::{Put, Take};
 use crate::disk::Disk;
 use crate::error::is_full;
-use crate::file::{self, BlockFile, Extent};
+use crate::file::{self, BlockFile, Extent, is_unreadable};
 
 const KIND: &str = ".redo";
 /// A longer write costs more to repeat than to sync.
@@ -43,7 +44,7 @@ pub(super) struct Written {
 
 /// A node's redo files.
 pub(super) struct Redo {
-    disk: Arc<dyn Disk>,
+    disk: Arc<Unwritten>,
     /// Oldest first.
     segments: VecDeque<Segment>,
     /// The last of them, while it is added to.
@@ -63,7 +64,7 @@ impl Redo {
     /// Writes every record to its file again, and gives the part of each file that was written.
     /// [`Redo::resume`] must follow.
     pub(super) fn replay(
-        disk: Arc<dyn Disk>,
+        disk: Arc<Unwritten>,
     ) -> Result<(Self, BTreeMap<String, Range<u64>>), Error> {
         let names = disk.list()?;
         let number = |name: &String| {
@@ -74,9 +75,13 @@ impl Redo {
         let (mut segments, mut places) = (VecDeque::new(), BTreeMap::<_, Range<u64>>::new());
         for name in numbers.iter().copied().map(name_of) {
             let mut unsynced = BTreeSet::new();
-            each_record(&BlockFile::open(&*disk, &name)?, |target, start, bytes| {
+            let file = match BlockFile::open(&*disk, &name) {
+                Err(Error::Damaged(_)) => BlockFile::in_memory(),
+                opened => opened?,
+            };
+            each_record(&file, |target, start, bytes| {
                 if let Ok(at) = names.binary_search_by(|it| it.as_bytes().cmp(target)) {
-                    rewrite(&*disk, &names[at], start, bytes)?;
+                    rewrite(&disk, &names[at], start, bytes)?;
                     let end = start + bytes.len() as u64;
                     let place = places.entry(names[at].clone()).or_insert(start..end);
                     *place = place.start.min(start)..place.end.max(end);
@@ -98,7 +103,9 @@ impl Redo {
 
     /// Replaces the redo files that were found with one that has only what is `in_use`.
     pub(super) fn resume(&mut self, in_use: &[Written]) -> io::Result<()> {
-        if self.segments.is_empty() {
+        // With no room they stay, and no round is secured until they have been settled.
+        self.is_in_doubt = !self.disk.is_empty();
+        if self.segments.is_empty() || self.is_in_doubt {
             return Ok(());
         }
         let found = std::mem::take(&mut self.segments);
@@ -192,6 +199,7 @@ impl Redo {
         let Some(oldest) = self.segments.front_mut().filter(|_| !is_open) else {
             return Ok(false);
         };
+        self.disk.write_out()?;
         while let Some(name) = oldest.unsynced.pop_first() {
             // No second try could be believed.
             if folder::sync_if_there(&*self.disk, &name).map_err(io::Error::other)? {
@@ -224,7 +232,7 @@ impl Store {
 
     /// Makes one sync towards removing the redo files that are closed, and says whether there was any to make.
     pub fn settle(&self) -> io::Result<bool> {
-        self.redo.lock().settle()
+        unless_full(self.redo.lock().settle())
     }
 
     /// Whether [settling](Self::settle) has fallen so far behind that it must go before other work.
@@ -236,9 +244,17 @@ impl Store {
     pub fn outlive_deleted(&self, names: &[String]) -> io::Result<()> {
         let mut redo = self.redo.lock();
         match (redo.segments.iter()).any(|it| names.binary_search(&it.name).is_err()) {
-            true => redo.clear(),
+            true => unless_full(redo.clear()),
             false => Ok(()),
         }
+    }
+}
+
+/// What finds no room is tried again at the next call.
+fn unless_full<T: Default>(done: io::Result<T>) -> io::Result<T> {
+    match done {
+        Err(error) if is_full(&error) => Ok(T::default()),
+        done => done,
     }
 }
 
@@ -272,11 +288,26 @@ fn each_record(
 }
 
 /// It writes even bytes that are there already. After a sync that failed, they are only in the system's memory.
-fn rewrite(disk: &dyn Disk, name: &str, start: u64, bytes: &[u8]) -> io::Result<()> {
-    let file = disk.open(name)?;
-    file.write_at(start, bytes).or_else(|error| {
-        let mut found = vec![0; bytes.len()];
-        let is_there = file.read_at(start, &mut found).is_ok() && found == bytes;
-        (is_there && is_full(&error)).then_some(()).ok_or(error)
-    })
+fn rewrite(disk: &Unwritten, name: &str, start: u64, bytes: &[u8]) -> io::Result<()> {
+    const PAGE_BYTES: u64 = 4096;
+    if disk.has(name) {
+        return disk.keep(name, start, bytes);
+    }
+    let file = match disk.open(name) {
+        Err(error) if is_unreadable(&error) => return Ok(()),
+        opened => opened?,
+    };
+    let (mut at, mut rest) = (start, bytes);
+    while !rest.is_empty() {
+        let page;
+        (page, rest) = rest.split_at(rest.len().min((PAGE_BYTES - at % PAGE_BYTES) as usize));
+        match file.write_at(at, page) {
+            Err(error) if is_full(&error) => return disk.keep(name, start, bytes),
+            // To write part of a page reads it. A bad sector is damage to that copy, which is found like any other.
+            Err(error) if is_unreadable(&error) => {}
+            written => written?,
+        }
+        at += page.len() as u64;
+    }
+    Ok(())
 }

@@ -14,6 +14,7 @@ use super::redo::{Redo, Written};
 use super::rows::Head;
 use super::shard::Shard;
 use super::space::{Commons, Space};
+use super::unwritten::Unwritten;
 use crate::disk::Disk;
 use crate::{Error, ShardId};
 
@@ -32,6 +33,7 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>) -> Result<(Self, BTreeMap<ShardId, Shard>), Error> {
         // A process that was killed may have renamed a layer and not synced.
         disk.sync()?;
+        let disk = Arc::new(Unwritten::new(disk));
         let (redo, replayed) = Redo::replay(disk.clone())?;
         let mut names = Name::list(&*disk)?;
         names.sort_by_key(Name::space);
