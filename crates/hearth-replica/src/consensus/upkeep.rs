@@ -6,7 +6,7 @@ use hearth_store::wal::Job;
 use super::Consensus;
 use super::config::BEAT_MS;
 use super::packet::{Ailment, Fitness};
-use super::replica::{Replica, is_hung};
+use super::replica::{HAND_OVER_MS, Replica, is_hung};
 use super::writer::key;
 use crate::NodeId;
 use crate::catalog::Duty;
@@ -119,6 +119,11 @@ impl Consensus {
     pub fn longest_trip_ms(&self) -> u64 {
         let trips = (self.host.peers.active.iter()).map(|peer| self.host.trip_ms(*peer));
         trips.flatten().max().unwrap_or(0)
+    }
+
+    /// How long a question and its answer wait for disks that are always as slow as this node's.
+    pub fn disk_exchange_ms(&self) -> u64 {
+        self.host.writer.exchange_ms()
     }
 
     /// The shortest queue on the line to any peer that has just been heard. If it is long, it is probably
@@ -244,12 +249,17 @@ impl Consensus {
         }
         let is_alone = !host.peers.all.keys().any(|peer| host.is_present(*peer));
         let is_unready = |it: &Replica| it.is_replaying(host.now_ms) || it.would_stall(host);
-        if is_unfit || is_alone || replicas.any(is_unready) {
+        // To take a lead back would hold up its shard for longer than a failover does.
+        let exchange_ms = u64::from(host.writer.is_writing()) * host.writer.exchange_ms();
+        if is_unfit || is_alone || exchange_ms >= HAND_OVER_MS || replicas.any(is_unready) {
             upkeep.weary_ms = host.now_ms;
         }
         // A disk that is always slow stands idle between two writes, while the others make theirs.
         if is_stalled {
             upkeep.slow_until_ms = host.now_ms + SLOW_FOR_MS;
+        } else if exchange_ms >= DISK_STALL_MS / 2 {
+            // The odd job with several syncs would stall here as it does on any peer.
+            upkeep.slow_until_ms = upkeep.slow_until_ms.max(host.now_ms + REST_MS);
         }
         host.fitness = match is_unfit {
             true => Fitness::Unfit,

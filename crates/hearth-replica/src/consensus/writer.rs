@@ -13,6 +13,8 @@ use serde::de::DeserializeOwned;
 
 /// The most reads that one job delays the next sync by.
 const MAX_LOADS_PER_JOB: usize = 8;
+/// It takes that many for each such time of an [exchange](Writer::exchange_ms), or a slow disk would read as seldom as it syncs.
+const LOADS_MS: u64 = 40;
 /// A job whose changes are awaited takes no further read once it has this much to read.
 const AWAITED_LOAD_BYTES: usize = 1 << 20;
 
@@ -67,12 +69,15 @@ pub(super) struct Writer {
     synced_job: u64,
     /// How long the last job took.
     pub(super) took_ms: u64,
+    /// How long each of the last two took that had changes to sync.
+    syncs_ms: [u64; 2],
     /// What the last job saw of the disk.
     pub(super) space: Option<Space>,
 }
 
 struct Running {
     since_ms: u64,
+    has_changes: bool,
     size_bytes: usize,
     loads: Vec<Load>,
 }
@@ -123,10 +128,22 @@ impl Writer {
         self.running.as_ref().map_or(0, |job| now_ms - job.since_ms)
     }
 
+    /// Whether it is syncing changes.
+    pub(super) fn is_writing(&self) -> bool {
+        self.running.as_ref().is_some_and(|job| job.has_changes)
+    }
+
     /// How long an item may wait for disks as slow as this one last was: for the job before it, and for its own.
     pub(super) fn slack_ms(&self) -> u64 {
         const MOST_MS: u64 = 20_000;
         (2 * self.took_ms).min(MOST_MS)
+    }
+
+    /// How long a question and its answer wait for disks that are always as slow as this one. Each is synced,
+    /// behind the job that is running. A single stall does not count.
+    pub(super) fn exchange_ms(&self) -> u64 {
+        const MOST_MS: u64 = 30_000;
+        (4 * self.syncs_ms[0].min(self.syncs_ms[1])).min(MOST_MS)
     }
 
     pub(super) fn has_less_free_than(&self, bytes: u64) -> bool {
@@ -170,7 +187,8 @@ impl Writer {
             let left_bytes = room_bytes.saturating_sub(load.max_bytes);
             std::mem::replace(&mut room_bytes, left_bytes) > 0
         };
-        (self.loads.iter().take(MAX_LOADS_PER_JOB).take_while(fits)).count()
+        let most = MAX_LOADS_PER_JOB * (self.exchange_ms() / LOADS_MS).max(1) as usize;
+        self.loads.iter().take(most).take_while(fits).count()
     }
 
     /// The next job, if there is work. The caller has checked [`Writer::can_start`].
@@ -184,6 +202,7 @@ impl Writer {
         self.look = false;
         self.running = Some(Running {
             since_ms: now_ms,
+            has_changes: self.has_changes(),
             size_bytes: std::mem::take(&mut self.waiting_bytes),
             loads: loads.clone(),
         });
@@ -205,6 +224,9 @@ impl Writer {
     pub(super) fn finish(&mut self, done: Done, now_ms: u64) -> Vec<Items> {
         let running = self.running.take().expect("a job is running");
         self.took_ms = now_ms - running.since_ms;
+        if running.has_changes {
+            self.syncs_ms = [self.syncs_ms[1], self.took_ms];
+        }
         self.refused = done.refused.is_some();
         self.paused = self.refused;
         if let Some(job) = done.refused {

@@ -74,6 +74,60 @@ fn nodes_whose_disks_are_all_slow_stay_ready_and_keep_their_leads() {
 }
 
 #[test]
+fn busy_nodes_with_slow_disks_hold_no_elections_once_a_cut_is_mended_or_a_node_has_handed_over() {
+    for is_cut in [true, false] {
+        let cluster = &mut cluster(1 << 20);
+        cluster.wait(5_000);
+        for id in cluster.ids() {
+            cluster.set_sync_ms(id, 6 * SYNC_MS);
+        }
+        chatter(cluster, 5);
+        let before = terms(cluster);
+        match is_cut {
+            true => cluster.isolate(A),
+            false => cluster.consensus(A).unwrap().hand_over(),
+        }
+        chatter(cluster, 10);
+        let after = terms(cluster);
+        // It led a third of them, and a few votes may be split.
+        assert!(
+            after - before < u64::from(SHARDS),
+            "{is_cut} {before} {after}"
+        );
+        cluster.mend_cuts();
+        for _ in 0..40 * u64::from(SHARDS) {
+            let shard = ShardId(cluster.now_ms() as u16 % SHARDS);
+            propose(cluster, shard);
+            cluster.wait(31);
+        }
+        assert_eq!(terms(cluster), after);
+    }
+}
+
+#[test]
+fn a_node_that_restarts_on_a_slow_disk_reads_many_shards_items_with_each_write() {
+    let mut settings = Settings::small(3);
+    settings.shards = SHARDS;
+    settings.config = Default::default();
+    let cluster = &mut crate::Cluster::new(settings, 1);
+    // It has all of these to replay.
+    cluster.machine(C).unwrap().is_hung = true;
+    let chatter = |cluster: &mut crate::Cluster, seconds: u64| {
+        for turn in 0..seconds * 100 {
+            let shard = ShardId(turn as u16 % SHARDS);
+            crate::leader(cluster, B, shard).map(|id| cluster.propose(id, shard, "busy".into()));
+            cluster.wait(10);
+        }
+    };
+    chatter(cluster, 30);
+    cluster.kill(C);
+    cluster.set_sync_ms(C, 6 * SYNC_MS);
+    cluster.start(C);
+    chatter(cluster, 15);
+    assert!(!cluster.view(C).unwrap().is_behind());
+}
+
+#[test]
 fn a_disk_is_stalled_when_it_stores_nothing_and_not_when_its_queue_is_long() {
     let mut settings = Settings::small(3);
     settings.shards = SHARDS;

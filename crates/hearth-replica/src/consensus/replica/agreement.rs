@@ -22,7 +22,7 @@ use crate::consensus::{Mark, Task};
 
 /// The most commands that wait to be shown. The machine keeps what each has overwritten.
 const MAX_UNSHOWN: usize = 512;
-/// A replica is stuck once none of its results has been agreed for this long.
+/// A replica is stuck once none of its results has been agreed for this long, beyond what slow disks take.
 const STUCK_MS: u64 = 2_000;
 /// The operator is told of a leader that is stuck for this long, whatever the cause.
 const ALARM_MS: u64 = 10_000;
@@ -342,7 +342,9 @@ impl Replica {
         let since = agreement.waiting.filter(|(index, _)| *index == agreed);
         let waits = has_results && agreement.tally.reached() > agreed;
         agreement.waiting = waits.then(|| since.unwrap_or((agreed, now_ms)));
-        agreement.is_stuck = (agreement.waiting).is_some_and(|(_, ms)| now_ms - ms >= STUCK_MS);
+        let waited_ms = (agreement.waiting).map_or(0, |(_, ms)| now_ms - ms);
+        let late_ms = waited_ms.saturating_sub(host.writer.exchange_ms());
+        agreement.is_stuck = late_ms >= STUCK_MS;
         let is_disputed = agreement.is_stuck && agreement.tally.is_disputed();
         if is_disputed && !agreement.is_disputed {
             tracing::error!(
@@ -351,8 +353,7 @@ impl Replica {
                  shard's writes wait and its reads are stale until its other nodes are back"
             );
         }
-        let is_deserted = self.lead.is_some()
-            && (agreement.waiting).is_some_and(|(_, ms)| now_ms - ms >= ALARM_MS);
+        let is_deserted = self.lead.is_some() && late_ms >= ALARM_MS;
         if is_deserted && !is_disputed && !agreement.is_alarming {
             tracing::error!(
                 shard = %self.shard,

@@ -85,7 +85,7 @@ impl Replica {
     pub(super) fn await_election(&mut self, host: &mut Host) {
         if self.leader().is_none() {
             let wait_ms = TERM_MS * (1 + self.election.terms.min(16) / 2)
-                + 3 * host.writer.took_ms.min(SILENCE_MS);
+                + (3 * host.writer.took_ms.min(SILENCE_MS)).max(host.writer.exchange_ms());
             self.election.terms += 1;
             let extra_ms = host.rng.random_range(0..wait_ms);
             // The votes take one trip. After a split vote, the next candidates must be half a trip apart.

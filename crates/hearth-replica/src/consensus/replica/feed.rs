@@ -79,7 +79,7 @@ impl Feed {
     /// Times one committed item after another until it is applied. Call it at each heartbeat.
     pub(super) fn watch_lag(&mut self, commit_index: u64, host: &Host) {
         // A round has up to four syncs, each of which may take as long as a write of the log.
-        let (now_ms, limit_ms) = (host.now_ms, FLUSH_STALL_MS + 2 * host.writer.slack_ms());
+        let (now_ms, limit_ms) = (host.now_ms, FLUSH_STALL_MS + host.writer.exchange_ms());
         self.is_stalled = self.checkpoint_index > self.flushed_index
             && now_ms - self.checkpoint_ms.max(host.stored_ms) >= limit_ms;
         if let Some((index, since_ms)) = self.timed {
@@ -138,7 +138,11 @@ impl Replica {
                     return;
                 }
                 let Some(command) = self.log().content(index).cloned() else {
-                    return self.load(host, index, host.config.batch_bytes);
+                    return self.load(
+                        host,
+                        index,
+                        self.stretch_bytes(index, host.config.batch_bytes),
+                    );
                 };
                 room_bytes = room_bytes.saturating_sub(self.feed.note_given(host, index, &command));
                 match self.needs_agreement() {
@@ -150,6 +154,17 @@ impl Replica {
             self.feed.given_index = index;
         }
         self.give_early(host, room_bytes);
+    }
+
+    /// The size of the items on disk from `first_index` up to the next checkpoint, or else `most_bytes`. The
+    /// machine takes no more at once, and a write of the log has room for as many reads as their sizes allow.
+    fn stretch_bytes(&self, first_index: u64, most_bytes: usize) -> usize {
+        let stubs = (first_index..self.log().first_cached()).map_while(|at| self.log().stub(at));
+        let mut stretch = stubs.take_while(|it| it.kind != kind::CHECKPOINT);
+        let size_bytes = stretch.try_fold(0, |sum, it| {
+            Some(sum + it.size_bytes as usize + OVERHEAD_BYTES).filter(|it| *it < most_bytes)
+        });
+        size_bytes.unwrap_or(most_bytes)
     }
 
     pub(in crate::consensus) fn last_task_index(&self) -> u64 {

@@ -17,8 +17,9 @@ use crate::consensus::members::{ReplicaId, wanted_nodes};
 use crate::consensus::packet::{Ailment, Body, Fitness, Need, Notice, Standing};
 use crate::consensus::trips::{SLOW_MS, Trip, delay_ms, rival_ms};
 
-/// A hand-over, during which proposals wait, is called off after this long.
-const HAND_OVER_MS: u64 = 400;
+/// A hand-over, during which proposals wait, is called off after this long. Slow disks are given more. If the
+/// leader went on while its successor was syncing a vote, that one would end its lead and lack the log to take it.
+pub(in crate::consensus) const HAND_OVER_MS: u64 = 400;
 /// After one fails, the next waits this long.
 const HAND_OVER_PAUSE_MS: u64 = 1_000;
 /// A follower that acknowledges nothing for this many heartbeats is sent its items again. Over a slow
@@ -539,7 +540,10 @@ impl Replica {
     fn hand_over_if_due(&mut self, host: &mut Host) {
         let (successor, ailment) = (self.successor(host), self.ailment());
         let is_imposed = self.effective_members().0 > self.effective_index();
-        let Some(lead) = self.lead.as_mut().filter(|l| l.hand_over_ms <= host.now_ms) else {
+        let is_gone =
+            (self.raft.lead_transferee).is_some_and(|it| !host.is_present(ReplicaId(it).node()));
+        let Some(lead) = (self.lead.as_mut()).filter(|l| l.hand_over_ms <= host.now_ms || is_gone)
+        else {
             return;
         };
         if self.raft.lead_transferee.is_some() {
@@ -569,7 +573,7 @@ impl Replica {
             }
             host.spare_returns -= 1;
         }
-        lead.hand_over_ms = host.now_ms + HAND_OVER_MS;
+        lead.hand_over_ms = host.now_ms + HAND_OVER_MS + host.writer.exchange_ms();
         self.step_locally(MessageType::MsgTransferLeader, successor.0);
     }
 }

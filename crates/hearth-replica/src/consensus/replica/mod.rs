@@ -48,6 +48,7 @@ use crate::NodeId;
 use agreement::Agreement;
 use custody::{Custody, Spare};
 pub(super) use early::EarlyVote;
+pub(super) use lead::HAND_OVER_MS;
 pub(super) use lineage::Lineage;
 pub(super) use saved::Floor;
 use saved::Saved;
