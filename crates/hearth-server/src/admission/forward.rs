@@ -297,14 +297,18 @@ impl<'a> Forwarder<'a> {
 
     /// Takes a node's word on a batch.
     pub(super) fn settle(&mut self, from: NodeId, id: u64, fate: Fate, courier: &mut Courier) {
+        let (tempo, now) = (self.tempo, Instant::now());
         let Some(batch) = self.batches.get_mut(&id) else {
+            if let Fate::Applied(..) = fate {
+                self.progress.note_too_late(from, id, now);
+            }
             return;
         };
-        let (tempo, now) = (self.tempo, Instant::now());
         match fate {
             Fate::Applied(answers, queued, added, intake) => {
                 let mut earlier = self.by_shard.range((batch.shard, 0)..(batch.shard, id));
                 (self.progress).note_decided(from, batch.shard, earlier.next().is_none(), now);
+                (self.progress).note_took(from, batch.proposed.unwrap_or(now), now);
                 Shipped::note(&mut batch.tickets, intake);
                 let late = self.delays.lateness(from, now - batch.made, now);
                 let trip = Duration::from_millis(self.node.trip_ms.load(Relaxed));
@@ -390,6 +394,7 @@ impl<'a> Forwarder<'a> {
                 shard,
                 since: batch.proposed.unwrap_or(batch.made),
                 trip: batch.proposed.map_or(Duration::ZERO, |_| trip),
+                disk: Duration::from_millis(self.node.disk_ms.load(Relaxed)),
                 leader,
                 is_with_leader: leader.is_some() && batch.sent_to == leader,
             };
@@ -409,6 +414,9 @@ impl<'a> Forwarder<'a> {
             let is_kept = is_jammed || is_strained && silence <= BUSY_SILENCE;
             if let Some(why) = reason.filter(|_| !is_kept) {
                 count!("proposals_given_up", batch.edits);
+                if let Some(proposed) = batch.proposed {
+                    self.progress.note_handed_back(id, proposed);
+                }
                 if leader.is_none() {
                     self.undecided.excuse(shard);
                 }

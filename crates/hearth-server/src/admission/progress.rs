@@ -3,7 +3,11 @@
 //! A run that is handed back is sealed, sent and checked again, so to hand one back for being late would
 //! make everything later. A gate therefore keeps its batches for as long as their shard decides any, however
 //! long each has waited. Only a shard that decides nothing has its batches handed back.
+//!
+//! A verdict that comes after that shows that its leader was only slow. Batches then wait for as long as that leader
+//! takes, or this node's own disk would. Otherwise each new sending would be handed back just before its own verdict, for ever.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -19,6 +23,10 @@ const SILENCE: Duration = Duration::from_secs(5);
 const ANSWER_TRIPS: u32 = 4;
 /// The same while its leader decides other shards' batches, or the links between nodes are congested.
 pub(super) const BUSY_SILENCE: Duration = Duration::from_secs(20);
+/// A leader may take this many times as long over a batch as it did over its last.
+const SLOWER: u32 = 3;
+/// How many of the batches that were handed back are remembered, in case their verdicts come.
+const HANDED_BACK: usize = 4096;
 /// The pause before a leader that had no room is tried again.
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(100);
 
@@ -30,6 +38,8 @@ pub(super) struct Standing {
     pub(super) since: Instant,
     /// The round trip between nodes, if it has been proposed.
     pub(super) trip: Duration,
+    /// What this node's own disk would add to that.
+    pub(super) disk: Duration,
     pub(super) leader: Option<NodeId>,
     /// Whether that leader has it now.
     pub(super) is_with_leader: bool,
@@ -46,6 +56,10 @@ pub(super) struct Progress {
     disowned: HashMap<ShardId, Instant>,
     /// When each node last decided any batch.
     leaders: HashMap<NodeId, Instant>,
+    /// How long after it was proposed that was.
+    took: HashMap<NodeId, Duration>,
+    /// When each batch was proposed that has been handed back since, by its id.
+    handed_back: BTreeMap<u64, Instant>,
     /// Since when each shard has been found with no leader.
     leaderless: HashMap<ShardId, Instant>,
 }
@@ -62,6 +76,25 @@ impl Progress {
         self.leaders.insert(leader, now);
         if was_oldest {
             self.decided.insert(shard, now);
+        }
+    }
+
+    /// `leader` has decided a batch that was `proposed` then.
+    pub(super) fn note_took(&mut self, leader: NodeId, proposed: Instant, now: Instant) {
+        self.took.insert(leader, now - proposed);
+    }
+
+    pub(super) fn note_handed_back(&mut self, id: u64, proposed: Instant) {
+        if self.handed_back.len() == HANDED_BACK {
+            self.handed_back.pop_first();
+        }
+        self.handed_back.insert(id, proposed);
+    }
+
+    /// `leader` has decided a batch that the gate no longer has.
+    pub(super) fn note_too_late(&mut self, leader: NodeId, id: u64, now: Instant) {
+        if let Some(proposed) = self.handed_back.remove(&id) {
+            self.note_took(leader, proposed, now);
         }
     }
 
@@ -110,12 +143,17 @@ impl Progress {
             true => BUSY_SILENCE,
             false => (SILENCE + batch.trip * ANSWER_TRIPS).min(BUSY_SILENCE),
         };
-        (self.silence(batch.shard, batch.since, now) > patience).then(|| {
-            match !is_working && (is_recent(self.disowned.get(&batch.shard)) || is_out_of_reach()) {
-                true => Wait::NoMajority,
-                false => Wait::Busy,
-            }
-        })
+        let silence = self.silence(batch.shard, batch.since, now);
+        if silence <= patience {
+            return None;
+        }
+        if !is_working && (is_recent(self.disowned.get(&batch.shard)) || is_out_of_reach()) {
+            return Some(Wait::NoMajority);
+        }
+        let took = batch
+            .disk
+            .max(self.took.get(&leader).copied().unwrap_or_default());
+        (!batch.is_with_leader || silence > took * SLOWER).then_some(Wait::Busy)
     }
 }
 
@@ -137,6 +175,7 @@ mod tests {
             shard: SHARD,
             since,
             trip: Duration::ZERO,
+            disk: Duration::ZERO,
             leader,
             is_with_leader: leader.is_some(),
         };
@@ -152,6 +191,20 @@ mod tests {
     fn a_batch_is_kept_however_late_while_its_shard_decides_those_before_it() {
         let decides = |it: &mut Progress, now| it.note_decided(LEADER, SHARD, true, now);
         assert_eq!(end(Some(LEADER), false, decides), None);
+    }
+
+    #[test]
+    fn after_a_verdict_that_came_too_late_a_batch_waits_as_long_as_that_took_unless_it_is_cut_off()
+    {
+        let was_late = |it: &mut Progress, now: Instant| {
+            it.note_handed_back(7, now);
+            it.note_too_late(LEADER, 7, now + Duration::from_secs(40));
+        };
+        assert_eq!(end(Some(LEADER), false, was_late), Some((121, Wait::Busy)));
+        assert_eq!(
+            end(Some(LEADER), true, was_late),
+            Some((6, Wait::NoMajority))
+        );
     }
 
     #[test]

@@ -287,6 +287,7 @@ impl Driver {
         let is_slow = self.consensus.is_slower_than_others() && !strain.is_jammed();
         self.node.is_slow.store(is_slow, Relaxed);
         (self.node.trip_ms).store(self.consensus.longest_trip_ms(), Relaxed);
+        (self.node.disk_ms).store(self.consensus.disk_exchange_ms(), Relaxed);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
             hearth_client::count!("log_writes");

@@ -149,6 +149,8 @@ pub struct Node {
     pub(crate) is_slow: AtomicBool,
     /// The longest round trip to another node, with what is queued on the link.
     pub(crate) trip_ms: AtomicU64,
+    /// How long a question and its answer wait for disks that are as slow as this node's.
+    pub(crate) disk_ms: AtomicU64,
     /// The time by a majority's clocks.
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,

@@ -103,6 +103,7 @@ impl Opened {
             credit: Arc::default(),
             is_slow: false.into(),
             trip_ms: 0.into(),
+            disk_ms: 0.into(),
             clock: Default::default(),
             inputs: sender,
             reads: Default::default(),

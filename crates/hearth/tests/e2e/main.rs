@@ -84,6 +84,7 @@ mod saved_texts;
 mod scale;
 mod sealed;
 mod searching;
+mod slow_disks;
 mod status_page;
 mod stranded;
 mod thieves;
