@@ -15,6 +15,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [hiding-ban](hiding-ban.md): Hiding all of a member's posts in one entry
 - [rules-2](rules-2.md): Version 2 of the rules
 - [host-wide-facts](host-wide-facts.md): Facts that hold on the whole host
+- [bounded-commands](bounded-commands.md): Private logs follow their group in steps
+- [private-closings](private-closings.md): Guards and removals of access in private logs
 
 ## Storage and texts
 
@@ -29,6 +31,9 @@ Each page records one decision: the problem, the options with their numbers, and
 - [paid-texts](paid-texts.md): Telling owners unasked that their texts are safe
 - [fair-eviction](fair-eviction.md): What a full cache gives up
 - [attachments](attachments.md): Files on posts
+- [rounds-of-checkpoints](rounds-of-checkpoints.md): Storing all shards' checkpoints with a few syncs
+- [caches-off-the-apply-threads](caches-off-the-apply-threads.md): Keeping a hung cache from the log
+- [vouching-for-revisions](vouching-for-revisions.md): How a leader knows that a revision's text is kept
 
 ## Writing under load
 
@@ -74,6 +79,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [idle-bytes](idle-bytes.md): Why an idle server gets too much in a storm
 - [signed-heads](signed-heads.md): A view is fresh only on the host's word
 - [replay](replay.md): Replaying and auditing a whole log
+- [relays-follow-leads](relays-follow-leads.md): Only the nodes decide that a leader has failed
 
 ## Connections and failover
 
@@ -135,6 +141,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [tickets](tickets.md): Ending the wait after a clean reboot beside a dead node
 - [limits-reviewed](limits-reviewed.md): Five known issues that no system can fix
 - [limits-and-status](limits-and-status.md): Limits on clients, and the status page
+- [directives-on-the-communitys-server](directives-on-the-communitys-server.md): Purges and suspensions on a community's own pages
 
 ## The personal server
 
@@ -149,6 +156,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [peer-sync](peer-sync.md): How two personal servers find what differs
 - [carriers](carriers.md): Carrying a fellow member's edits
 - [photo-metadata](photo-metadata.md): Removing a photo's position
+- [a-group-and-its-logs](a-group-and-its-logs.md): A group and its private logs as one thing
+- [restored-servers](restored-servers.md): What a restored personal server may say
 
 ## The web app
 
