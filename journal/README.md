@@ -1,7 +1,7 @@
 # The journal
 
 Each page records one decision: the problem, the options with their numbers, and what failed. A page describes its own time, and the [manual](../docs/README.md) describes the present.
-[`bugs/`](bugs) has notes on single bugs, and [`experiments/`](experiments) has scripts and the code of designs that lost.
+[`bugs/`](bugs) has notes on single bugs, and [`experiments/`](experiments) has scripts and the code of designs that lost. [`faults-in-0.3.0/`](faults-in-0.3.0/README.md) lists what was found in that release.
 
 ## The log and its rules
 
