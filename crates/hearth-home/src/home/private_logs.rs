@@ -164,8 +164,10 @@ async fn asking_for_private_shuts_the_group_even_if_the_view_says_that_it_is() {
     let change = json!({"set_profile": {"name": "Circle", "public": false}});
     let id = it.write(change).await.unwrap()[0].id;
     let first = it.home.writes.own_edit(&it.member, id).await.unwrap();
-    let shuts = |it| matches!(it, hearth_core::Action::SetProfile { shuts: true, .. });
-    assert!(shuts(first.edit.action));
+    let hearth_core::Action::SetProfile { shuts, saw, .. } = first.edit.action else {
+        panic!("it is another kind of edit");
+    };
+    assert!(shuts && saw.is_some_and(|it| !it.public));
 }
 
 #[tokio::test]

@@ -62,6 +62,8 @@ impl Writes {
             return Ok(None);
         }
         Ok(self.views.outlook(member, group).await?.map(|core| {
+            // Without this, the host could not tell that its author counts on the door's approval.
+            let saw = saw.or(Some(core.entrance()));
             let shut = Profile {
                 public: false,
                 open: core.profile.open && profile.open,
