@@ -6,7 +6,7 @@ use hearth_home::api::{Export, ListRecords};
 
 use super::{Community, GROUP};
 use crate::attachments::save;
-use crate::harness::{Cli, Fields, Tab, eventually};
+use crate::harness::{Cli, Dev, Fields, Tab, eventually};
 
 /// The texts of the posts that a scene begins with.
 const TEXTS: [&str; 3] = ["pot ownword", "pot farword", "pot keptword"];
@@ -168,6 +168,35 @@ fn a_suspended_groups_texts_are_withheld_through_a_restart_and_are_back_when_it_
     });
     assert_eq!(scene.outsider.texts(GROUP)[3], "meanwhile");
     assert!(scene.tells("ownword"));
+}
+
+#[test]
+fn another_device_is_given_no_suspended_text_until_the_resumption_and_keeps_a_purged_one() {
+    let mut dev = Dev::start();
+    let file = dev.dir().join("node-1/credentials/orders.json");
+    dev.add_option("home-a", &format!("--directives={}", file.display()));
+    dev.go_online("home-a");
+    let (hosted, _) = dev.members();
+    let group = &hosted.found_with(&[]);
+    let purged = &hosted.post(group, "purgedword");
+    let laptop = dev.add_paired(&hosted, "laptop");
+    dev.kill("laptop");
+    hosted.post(group, "withheldword");
+    dev.order("node-1", &["purge", group, purged]);
+    dev.order("node-1", &["suspend", group]);
+    eventually("both are obeyed", || hosted.run(&["records"]).code != 0);
+    dev.until_erased("home-a", "purgedword");
+
+    dev.restart("laptop");
+    laptop.ok(&["peer", "sync"]);
+    assert_eq!(laptop.records(group), ["purgedword"]);
+    dev.order("node-1", &["resume", group]);
+    eventually("it is given", || {
+        laptop.ok(&["peer", "sync"]);
+        laptop.records(group) == ["purgedword", "withheldword"]
+    });
+    assert_eq!(hosted.records(group), ["withheldword"]);
+    assert!(dev.files_holding("home-a", "purgedword").is_empty());
 }
 
 #[test]
