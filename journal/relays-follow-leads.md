@@ -54,7 +54,7 @@ The live window now shrinks only for the queue that the node's own network has, 
 
 ## Tests
 
-`staying.rs` has a writer who stays with a silent leader, one who leaves a frozen one, a node that refuses new connections, and a feed that keeps to the replicas. `vigil.rs` and `leads.rs` test the rule under virtual time.
+`staying.rs` has a writer who stays with a silent leader, one who leaves a frozen one, a node that refuses new connections, and a feed that keeps to the replicas. `vigil.rs` and `leads.rs` test the rule under virtual time. None of these was run without the change.
 
 ## Measured
 
@@ -98,7 +98,7 @@ In calm, from `failover.py`, three runs each. The first run of the new program d
 
 The last figure comes in whole seconds and is a second worse in the middle, which we did not explain.
 
-From `workload.py`, the slowest verdict in each run. Every promise held in each. The storms are light, at about 8,000 edits each.
+From `workload.py`, the slowest verdict in each run. Every promise held in each. The storms are light, at about 7,000 edits each.
 
 | Fault | Before | Now |
 |---|---|---|
