@@ -260,23 +260,22 @@ fn a_write_whose_sync_fails_is_stored_exactly_if_it_says_so() {
 }
 
 #[test]
-fn a_pairing_whose_sync_fails_never_leaves_the_member_without_their_other_device() {
+fn a_pairing_outlasts_a_disk_that_is_slower_than_a_greeting() {
     let mut dev = Dev::start();
-    let (old, new) = (dev.members().0, dev.add_home("new"));
-    let countdown = dev.dir().join("countdown");
-    let define = format!("-DCOUNTDOWN={countdown:?}");
-    dev.preload("new", include_str!("failing_sync.c"), &define);
+    let (old, new) = (dev.members().0, dev.add_home_with("new", &[]));
+    let group = &old.found_with(&[]);
+    old.post(group, "mine");
+    dev.preload("new", include_str!("hung_disk.c"), "-DMARK=\"hung\"");
     dev.kill("new");
     dev.restart("new");
-    let did = &old.did();
-    let is_stored_despite = |nth| {
-        let code = old.ok(&["pair"]).text("code");
-        fs::write(&countdown, vec![0; nth]).unwrap();
-        new.run(&["pair", &code]);
-        fs::remove_file(&countdown).unwrap();
-        new.run(&["account", "list", "--json"]).out.contains(did)
-    };
-    assert!((1..100).any(is_stored_despite));
-    let peers = new.ok(&["--as", did, "peer", "list"]);
-    assert_eq!(peers.column("peers", "kind"), ["own"]);
+    let (code, mark) = (old.ok(&["pair"]).text("code"), dev.dir().join("hung"));
+    fs::write(&mark, "").unwrap();
+    std::thread::scope(|scope| {
+        // It reports that the first sync failed, since the other server does not wait so long.
+        scope.spawn(|| new.run(&["pair", &code]));
+        // This is the fault's length. A greeting may take 10 seconds.
+        std::thread::sleep(std::time::Duration::from_secs(12));
+        fs::remove_file(&mark).unwrap();
+    });
+    eventually("the records have come", || new.records(group) == ["mine"]);
 }

@@ -43,18 +43,18 @@ fn a_device_that_came_and_went_since_the_backup_is_known_though_its_group_was_le
 #[test]
 fn a_server_that_slept_through_a_revocation_in_a_group_that_was_left_asks_the_host() {
     let mut dev = Dev::start();
-    let (a, b) = dev.members();
+    let (a, b) = (dev.add_home("desk"), dev.members().1);
     let group = &b.found_private_with(&[&a]);
     let stolen = dev.add_paired(&a, "stolen");
     let (key, phrase) = (key_of(&stolen), a.ok(&["key", "phrase"]).text("phrase"));
     dev.kill("stolen");
     a.ok(&["leave", group]);
     let borrowed = recovered(&mut dev, &a, "borrowed").typing(&phrase);
-    dev.kill(HOME);
+    dev.kill("desk");
     borrowed.ok(&["device", "revoke", &key]);
     dev.kill("borrowed");
 
-    dev.restart(HOME);
+    dev.restart("desk");
     a.fresh(&["group", "find"]);
     dev.restart_offline("stolen");
     assert!(!syncs(&stolen) && knows_revoked(&a, &key));
