@@ -52,7 +52,19 @@ The bound of a command is its edits times a constant, and that constant is 260 e
 Version 7 must fill each log in one command, or the roots would differ. What can go is the second and third copy of each entry: the command handed all of them on, decoded and encoded, though a log that has just been founded has no follower and no post.
 They are now let go after each log, and only their running hash is kept for the replicas' comparison.
 
-Three nodes of 0.3.0 were sent the run of 48 channels, and one was killed while it applied that. The other two finished, and one of them was seen to reach 4,275 MiB. After the upgrade the third replayed the run at 2,587 MiB, and had their roots in all 49 logs.
+Logs that one run founds for the same holders also have the same entries but the first. So they share one copy of each page, block and device that they have alike.
+
+Three nodes of 0.3.0 were sent the run of 48 channels, and one was killed while it applied that. The other two finished. After the upgrade the third replayed the run, and had their roots in all 49 logs, with each of the three changes.
+The larger run was logged by one node of 0.3.0, and its roots were not compared. Each figure is one run's peak.
+
+| | 48 channels for 20,000 | 64 channels for 60,000 |
+|---|---|---|
+| 0.3.0 | 4,275 to 4,582 MiB, in three runs | Not run |
+| Entries are not handed on | 2,587 MiB | Not run |
+| Pages and blocks are shared too | 1,115 MiB | 4,219 MiB |
+| Devices are shared too | 984 MiB | 3,578 MiB, and 114 s until it served |
+
+This still grows with the run, by about 1 KB for each holder in each channel, or 2.5 KB if the channels' holders differ or they were made in several runs of one command. Only storing a log in the middle of a command would end that, and a checkpoint cannot be taken there.
 
 ## Measured
 
@@ -66,3 +78,9 @@ One node, in the tests' build, on four cores of a crowded machine. It had 20,000
 | All are full | | 86 s |
 
 A holder who was banned meanwhile was refused at once by the node and by a relay, in a channel that was full and in one that was not.
+
+## Wrong guesses
+
+- The first version looked at a private log's core before every run, under all rules. But a command's results count each look at a log that it founds later, so an old command could have got another hash. That was found by reading, and earlier rules now take just the looks that they did.
+- The step's run was first dated 0. An author's date is the second witness that lets a slow clock set a shard's time back, so it is now the latest there is.
+- Steps first went on in a suspended group, so an operator could not stop one from filling a disk. Only removals do now. No test covers that.

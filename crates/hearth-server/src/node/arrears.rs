@@ -1,6 +1,7 @@
 //! A shard's leader makes up the [arrears](hearth_core::rules::private::arrears) of its groups' private logs.
 //!
-//! It proposes one command at a time, for each group in turn, and then rests for as long as that took.
+//! It proposes one command at a time, for each group in turn, and then rests for as long as that took. A suspended
+//! group gets only its removals.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,23 +52,33 @@ async fn make_up(node: Arc<Node>, shard: ShardId) {
         let this = node.clone();
         let groups = spawn_blocking(move || this.machine.groups_in_arrears(shard)).await;
         let groups = groups.ok().and_then(Result::ok).unwrap_or_default();
-        if groups.is_empty() {
-            return;
-        }
+        let mut has_worked = false;
         for group in groups {
-            let began = Instant::now();
-            if take_steps(&node, shard, group).await.is_none() {
+            let (began, before) = (Instant::now(), owed(&node, shard, group).await);
+            if node.catalog().orders().suspended.contains(&group)
+                && !before.iter().any(Arrears::has_removals)
+            {
+                continue;
+            }
+            if take_steps(&node, (shard, group), before).await.is_none() {
                 return;
             }
             sleep(began.elapsed().max(RESULT_PERIOD)).await;
+            has_worked = true;
+        }
+        if !has_worked {
+            return;
         }
     }
 }
 
-/// Proposes one command, and waits until a majority has agreed on it. Gives `None` if this node is not the one to.
-async fn take_steps(node: &Arc<Node>, shard: ShardId, group: GroupId) -> Option<()> {
-    let (before, deadline) = (owed(node, shard, group).await, Instant::now() + PATIENCE);
-    let nudge = arrears::nudge(group);
+/// Proposes one command, and waits until readers see other arrears than `before`. Gives `None` if this node is not the one to.
+async fn take_steps(
+    node: &Arc<Node>,
+    (shard, group): (ShardId, GroupId),
+    before: Vec<Arrears>,
+) -> Option<()> {
+    let (nudge, deadline) = (arrears::nudge(group), Instant::now() + PATIENCE);
     leads(node, shard).then_some(())?;
     let proposing = node.with_consensus(move |it| {
         let catalog = it.catalog();

@@ -26,7 +26,7 @@ const BLOCK_BYTES: usize = 16 << 10;
 pub(crate) type DeviceNo = u32;
 
 /// What all of one device's runs have in common.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Device {
     pub(crate) author: Did,
     pub(crate) key: PublicKey,

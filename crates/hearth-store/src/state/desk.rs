@@ -322,9 +322,9 @@ impl Ledger for Desk<'_> {
         };
         self.keep_page(key, entry)?;
         let (held, dirty_pages) = self.held(key)?;
-        if let Held::Shared(_) = held {
+        if !matches!(held, Held::Changed(_)) {
+            dirty_pages.extend(matches!(held, Held::Shared(_)).then_some(key));
             *held = Held::Changed(held.take());
-            dirty_pages.push(key);
         }
         let Held::Changed(page) = held else {
             unreachable!("it was just made so")

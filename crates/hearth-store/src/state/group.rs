@@ -33,13 +33,15 @@ pub(super) enum Held {
     Shared(Arc<Page>),
     /// Changed since. It is not shared, so the next change costs no atomic step and no copy.
     Changed(Page),
+    /// Changed since, and shared with other logs that have it [alike](super::alike).
+    Alike(Arc<Page>),
 }
 
 impl Held {
     #[inline]
     pub(super) fn page(&self) -> &Page {
         match self {
-            Self::Shared(page) => page,
+            Self::Shared(page) | Self::Alike(page) => page,
             Self::Changed(page) => page,
         }
     }
@@ -47,7 +49,7 @@ impl Held {
     /// The page as it is now, for a reader to keep.
     pub(super) fn share(&self) -> Arc<Page> {
         match self {
-            Self::Shared(page) => page.clone(),
+            Self::Shared(page) | Self::Alike(page) => page.clone(),
             Self::Changed(page) => Arc::new(page.clone()),
         }
     }
@@ -55,7 +57,7 @@ impl Held {
     /// Takes the page out, and leaves any other in its place.
     pub(super) fn take(&mut self) -> Page {
         match std::mem::replace(self, Self::Changed(Page::Count(0))) {
-            Self::Shared(page) => Arc::unwrap_or_clone(page),
+            Self::Shared(page) | Self::Alike(page) => Arc::unwrap_or_clone(page),
             Self::Changed(page) => page,
         }
     }
@@ -238,7 +240,10 @@ impl Group {
         let mut changes = std::mem::take(&mut self.changes);
         for key in std::mem::take(&mut self.dirty_pages) {
             let held = self.pages.peek_mut(&key).expect(HELD);
-            let page = Arc::new(held.take());
+            let page = match held {
+                Held::Changed(_) => Arc::new(held.take()),
+                Held::Shared(_) | Held::Alike(_) => held.share(),
+            };
             *held = Held::Shared(page.clone());
             if is_full_timeline(&page) {
                 changes.full_timelines.push(key);

@@ -9,6 +9,7 @@
 //! any other. A snapshot is imported into a new space, and one rename then switches to it.
 
 mod ahead;
+mod alike;
 mod arrears;
 mod bad_rows;
 mod cache;

@@ -5,6 +5,7 @@ use hearth_core::rules::private::{JOINED_SINCE_RULES, Subject, Survey, reports};
 use hearth_core::rules::{Around, Ledger, Terms, seal};
 use hearth_core::{Action, GroupId, OpenRun, PageKey, Retry, Within};
 
+use super::alike::Alike;
 use super::desk::Desk;
 use super::shard::{Admission, Live};
 use super::space::Space;
@@ -44,13 +45,16 @@ impl Live {
         let Some(survey) = self.consult(sitting, group, survey)? else {
             return Ok(());
         };
-        let (mut owed, mut givings) = (Vec::new(), STEP_ROWS);
+        let (mut owed, mut givings, mut alike) = (Vec::new(), STEP_ROWS, Alike::default());
         for within in survey.channels() {
             let entries = entries.beside(within.log());
             owed.extend(self.follow(sitting, (&survey, within), &mut givings, entries)?);
             // Version 7 of the rules fills each new log at once. It has no post and no follower to be told of that.
             if entries.entries().len() > SHED_ENTRIES && entries.entries()[0].seq == 1 {
                 entries.shed();
+                if let Some(log) = self.groups.get_mut(&within.log()) {
+                    alike.share(sitting.space, log);
+                }
             }
         }
         if owed.is_empty() {
@@ -102,28 +106,44 @@ impl Live {
                 reports::opening(desk, by, terms)?.map_or(Ok(()), |it| desk.enter_for_group(it))
             })?;
         }
-        let read = |desk: &mut Desk| Ok(desk.page(PageKey::Core)?.core().and_then(|it| it.within));
-        let Some(within) = self.consult(sitting, run.group, read)? else {
+        let is_joined = rules >= JOINED_SINCE_RULES;
+        let returns = run.precedent.as_ref().is_some_and(|it| it.proves_saving());
+        let mut within = reports;
+        if within.is_none() && (returns || is_joined) {
+            within = self.within(sitting, run.group)?;
+        }
+        if let Some(within) = within {
+            if is_joined
+                && let Err(retry) = self.pass_on_recalls(sitting, (run, within), entries)?
+            {
+                return Ok(Err(retry));
+            }
+            let (subject, needs_number) =
+                (sitting.subject(within.group), reports.is_some() || returns);
+            let survey = self.consult(sitting, within.group, |desk| {
+                match needs_number || arrears::of(desk, within)?.is_some() {
+                    true => Survey::before_run(desk, subject, run, needs_number),
+                    false => Ok(None),
+                }
+            })?;
+            if let Some(survey) = survey {
+                self.follow_wholly(sitting, (&survey, within), entries)?;
+            }
+        }
+        // A command's results count each look at a log that it founds later, so earlier rules must take the same looks.
+        if !is_joined && whole_since > 1 {
+            within = self.within(sitting, run.group)?;
+        }
+        let Some(within) = within.filter(|_| is_joined || whole_since > 1) else {
             return Ok(Ok(Around::default()));
         };
-        let is_joined = rules >= JOINED_SINCE_RULES;
-        if is_joined && let Err(retry) = self.pass_on_recalls(sitting, (run, within), entries)? {
-            return Ok(Err(retry));
-        }
-        let returns = run.precedent.as_ref().is_some_and(|it| it.proves_saving());
-        let (subject, needs_number) = (sitting.subject(within.group), reports.is_some() || returns);
-        let (survey, around) = self.consult(sitting, within.group, |desk| {
-            let survey = match needs_number || is_joined && arrears::of(desk, within)?.is_some() {
-                true => Survey::before_run(desk, subject, run, needs_number)?,
-                false => None,
-            };
-            let around = Around::of(desk, (run, Some(within)), whole_since, rules)?;
-            Ok((survey, around))
-        })?;
-        if let Some(survey) = survey {
-            self.follow_wholly(sitting, (&survey, within), entries)?;
-        }
-        Ok(Ok(around))
+        let read = |desk: &mut Desk| Around::of(desk, (run, Some(within)), whole_since, rules);
+        self.consult(sitting, within.group, read).map(Ok)
+    }
+
+    fn within(&mut self, sitting: &mut Sitting, log: GroupId) -> Result<Option<Within>, Error> {
+        let read = |desk: &mut Desk| Ok(desk.page(PageKey::Core)?.core().and_then(|it| it.within));
+        self.consult(sitting, log, read)
     }
 
     /// Has a group's seal wait for the closings that a run recalls to the private log `within` it.

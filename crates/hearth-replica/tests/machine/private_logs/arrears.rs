@@ -1,7 +1,9 @@
 //! No command's entries grow with a role's holders, and yet access ends with the edit that takes it.
 
+use std::sync::Arc;
+
 use hearth_core::rules::private::arrears::{STEP_ROWS, nudge};
-use hearth_core::{Action, Answer, Permission, Reason, Wait, Within};
+use hearth_core::{Action, Answer, PageKey, Permission, Reason, Wait, Within};
 
 use super::{Scene, assign, owner, post, reason};
 use crate::node::SHARD;
@@ -113,14 +115,29 @@ fn reports_wait_while_a_large_role_that_may_no_longer_hide_is_put_out() {
 }
 
 #[test]
-fn under_version_7_a_large_roles_channels_fill_at_once_and_their_entries_are_not_kept_twice() {
+fn under_version_7_a_large_roles_channels_fill_at_once_and_nothing_is_kept_twice() {
     let mut it = Scene::under(7);
     let all = it.role("all", 1, &[]);
-    it.admit(1..1101, &[all]);
-    for log in it.channels(all, 2).iter().map(Within::log) {
-        assert_eq!(it.core(log).active, 1101);
-        assert_eq!(it.reader(log).head().unwrap(), 2 + 2 * 1100);
-    }
+    let people = it.admit(1..1101, &[all]);
+    let logs = it.channels(all, 2);
     assert_eq!(it.make_up(), 0);
     assert!(it.most_entries <= 256, "{}", it.most_entries);
+    let page = |log: &Within| {
+        it.reader(log.log())
+            .pages(&[PageKey::Members(1)])
+            .unwrap()
+            .1
+            .remove(0)
+    };
+    assert!(Arc::ptr_eq(&page(&logs[0]), &page(&logs[1])));
+
+    it.save(&owner(), [assign(all, &people[0], false)]);
+    it.node.flush().unwrap();
+    it.node = it.node.crash(0);
+    for log in logs {
+        assert_eq!(it.core(log.log()).active, 1100);
+        assert!(people[1..].iter().all(|by| it.row(log, by).is_some()));
+        let (head, entries) = it.reader(log.log()).log(0, 1 << 20).unwrap();
+        assert_eq!([head, entries.entries().len() as u64], [3 + 2 * 1100; 2]);
+    }
 }
