@@ -62,3 +62,22 @@ None of these was built, so they have counts and no timings.
 One guess was wrong. We first synced no part of a snapshot until it was whole, and a power cut then lost a transfer's progress, which two tests noticed. A part is now synced once it has a quarter of a chunk to lose.
 
 A leader still logs a shard's next checkpoint only once it has stored the last. That makes less work on a slow disk, and holds up no command.
+
+## Measured
+
+Three nodes of a debug build took 30 posts a second on a crowded machine, once for each row. Syncs were delayed, and could overlap.
+
+| Case | Before | After |
+|---|---|---|
+| One disk of 50 ms, and another node dies | No retraction in 90 s | Saved within a second |
+| Away for a minute, 25 ms | Never ready | Ready at the first look, after 15 s |
+| The same with 1,024 shards, 50 ms | | The same |
+| Emptied, 50 ms and 200 ms | A few shards after 180 s | Ready after 10 s and 42 s |
+
+We have not timed `worst-day`.
+
+## What is left
+
+One node was given syncs of 100 ms that wait for each other, and another node was killed. The shards that the dead node had led still had no leader after 28 s, and a retraction was not saved in 90 s.
+The slow node's writes of the log took over a second, so other threads must have had many syncs queued. Checkpoints add at most one. We suspect the caches of texts, but did not trace it.
+A candidate with a quick disk also allows only for its own disk, so it gives up before such a voter's answer comes, and its patience grows by only 75 ms a term.
