@@ -10,7 +10,8 @@ use hearth_core::{EditId, GroupId, PostUri};
 pub struct Directives {
     /// The groups whose texts are withheld for now, with those of their private logs.
     pub suspended: BTreeSet<GroupId>,
-    /// The posts whose texts are erased for good, each with its log.
+    /// The posts whose texts are erased for good, each with the log that its first purge named. That may be the
+    /// wrong one, so it never decides what is withheld.
     pub purged: BTreeMap<EditId, GroupId>,
 }
 
@@ -36,7 +37,7 @@ impl Directives {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Barred {
     pub(crate) retracted: foldhash::HashSet<PostUri>,
-    /// They are here only if they withhold something of this log.
+    /// They are here only if they may withhold something of this log.
     directives: Option<(GroupId, Arc<Directives>)>,
 }
 
@@ -58,7 +59,7 @@ impl super::View {
     /// Drops the bodies that `directives` withhold, and takes none of them from now on.
     pub(crate) fn obey(&mut self, directives: &Arc<Directives>) {
         let log = self.group;
-        let matter = directives.suspend(log) || directives.purged_in(log).next().is_some();
+        let matter = directives.suspend(log) || !directives.purged.is_empty();
         self.barred.directives = matter.then(|| (log, directives.clone()));
         if matter {
             self.bodies.retain(|post| !self.barred.is_withheld(post));

@@ -104,9 +104,9 @@ impl Link {
         }
         self.client().obey(new.clone());
         self.cargo.purge(new);
+        let purged = (new.purged.keys()).filter(|it| !old.purged.contains_key(it));
+        let purged = Vec::from_iter(purged.copied());
         for (&log, followed) in &mut self.groups {
-            let purged = new.purged_in(log).filter(|it| !old.purged.contains_key(it));
-            let purged = Vec::from_iter(purged);
             if !purged.is_empty() || old.suspend(log) != new.suspend(log) {
                 (followed.unindexed.iter_mut()).for_each(|it| it.purged.extend(&purged));
                 self.files.forget(log);

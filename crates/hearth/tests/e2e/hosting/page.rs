@@ -193,3 +193,24 @@ fn a_grown_community_is_not_restored_beside_its_nodes_and_loses_nothing_with_its
         (community.look("/cluster")).is_some_and(|it| it["nodes"][3]["url"] == url)
     });
 }
+
+#[test]
+fn after_a_restore_a_purge_holds_though_it_first_named_the_wrong_group() {
+    let (mut community, mut member) = with_a_post();
+    let owner = community.owner();
+    let group = owner.ok(&["group", "list"])["groups"][0].text("group");
+    let other = owner.ok(&["group", "create", "Altos"]).text("group");
+    community.copy("monday");
+    community.lose("community");
+    community.restore("").unwrap();
+    community.comes_back_confirmed_with(&mut member, &["before"]);
+    let post = member.post(GROUP, "unlawful").text("uri");
+    assert_eq!(owner.texts(GROUP)[2], "unlawful");
+
+    assert_eq!(community.operate(&["purge", &other, &post]).code, 1);
+    assert_eq!(community.operate(&["purge", &group, &post]).code, 0);
+    eventually("it is neither shown nor kept", || {
+        owner.texts(GROUP)[2] == "(unavailable)"
+            && (community.dev.files_holding("community/home", "unlawful")).is_empty()
+    });
+}
