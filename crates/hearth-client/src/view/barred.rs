@@ -26,9 +26,9 @@ impl Directives {
         self.suspend(log) || self.purged.contains_key(post)
     }
 
-    /// The purged posts that may be in a log. One that the host had lost at its purge is listed under its group.
+    /// The purged posts that may be in a log.
     pub fn purged_in(&self, log: GroupId) -> impl Iterator<Item = EditId> {
-        let purged = self.purged.iter().filter(move |it| it.1.contains_log(&log));
+        let purged = self.purged.iter().filter(move |it| it.1.may_mean(&log));
         purged.map(|it| *it.0)
     }
 }

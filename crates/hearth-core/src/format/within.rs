@@ -45,6 +45,14 @@ impl Within {
 }
 
 impl GroupId {
+    /// What a purge names if the host has no such post, so that it may be in any log.
+    pub const UNKNOWN: Self = Self([0; 20]);
+
+    /// Whether a post whose purge names this may be in `log`.
+    pub fn may_mean(&self, log: &Self) -> bool {
+        *self == Self::UNKNOWN || self.contains_log(log)
+    }
+
     /// Whether this names a private channel's log. No group is founded with such an id.
     pub fn is_channel(&self) -> bool {
         self.0[SHARED_BYTES..].starts_with(&MARK)

@@ -260,6 +260,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_read_stays_with_a_sound_upstream_and_one_that_waits_moves_once_the_other_is_back() {
+        let (first, second) = (Vigil::default(), Vigil::default());
+        assert!(!is_outdone(&first, &second).await);
+        keep_silent(&[&first, &second], 3).await;
+        let others = [&second];
+        let mut waiting = std::pin::pin!(first.outdone_by(&others));
+        assert!(timeout(BEAT / 2, &mut waiting).await.is_err());
+        second.hear();
+        assert!(timeout(2 * BEAT, waiting).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn one_silent_link_is_nothing_against_an_upstream_that_is_heard_on_another() {
         let vigil = Vigil::default();
         for beats in 1..30 {

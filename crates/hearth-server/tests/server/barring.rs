@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hearth_core::wire::Follow;
 use hearth_core::wire::call::GetGroup;
-use hearth_core::{Action, RoleSpec, Seq, Within};
+use hearth_core::{Action, GroupId, RoleSpec, Seq, Within};
 use hearth_replica::catalog::Order;
 use serde_json::Value;
 
@@ -54,7 +54,7 @@ async fn a_stored_purge_erases_whatever_group_it_names() {
         .admin_client(1)
         .get::<Value>("/orders/book")
         .unwrap();
-    let wrong = Order::Purge(hearth_core::GroupId([7; 20]), post);
+    let wrong = Order::Purge(GroupId([7; 20]), post);
     book["orders"][0]["order"] = serde_json::to_value(wrong).unwrap();
     // The releases that stored such orders wrote no digest.
     book["digest"] = Value::Null;
@@ -230,6 +230,16 @@ async fn a_node_that_was_down_at_a_purge_confirms_no_reply_with_that_text() {
 
 #[tokio::test]
 async fn a_purge_that_could_not_find_its_log_ends_a_private_channels_feed() {
+    ends_a_private_channels_feed(|group| group).await;
+}
+
+#[tokio::test]
+async fn a_purge_that_names_no_group_ends_a_private_channels_feed() {
+    ends_a_private_channels_feed(|_| GroupId::UNKNOWN).await;
+}
+
+/// Stores a purge of a private post, under the id that `named` gives for its group's.
+async fn ends_a_private_channels_feed(named: fn(GroupId) -> GroupId) {
     let (cluster, mut client, owner, group) = setting().await;
     let (name, rank, permissions) = ("staff".to_owned(), 1, Vec::new());
     let spec = RoleSpec {
@@ -251,11 +261,10 @@ async fn a_purge_that_could_not_find_its_log_ends_a_private_channels_feed() {
     let (post, seq) = client.post(&owner, log, TEXT).await;
     reader.reach(seq).await;
 
-    // This is the order that a node gives when no replica answers in time.
     let other = client.found(&Member::new()).await;
     give(&cluster, Order::Suspend(other.id)).unwrap();
     let mut book: Value = cluster.admin_client(1).get("/orders/book").unwrap();
-    book["orders"][0]["order"] = serde_json::to_value(Order::Purge(group.id, post)).unwrap();
+    book["orders"][0]["order"] = serde_json::to_value(Order::Purge(named(group.id), post)).unwrap();
     book["digest"] = Value::Null;
     (cluster.admin_client(1).post::<Value>("/orders/book", &book)).unwrap();
     let ended = tokio::time::timeout(crate::support::DEADLINE, reader.end()).await;

@@ -13,18 +13,23 @@ use hearth_core::Hash;
 use crate::new_file::replace_file;
 use crate::output::quoted;
 
-fn note_of(folder: &Path) -> Option<PathBuf> {
-    let plain = PathBuf::from_iter(folder.components());
-    let name = format!("community-{}", Hash::of(&[plain.as_os_str().as_bytes()]));
-    Some(hearth_server::state_folder()?.join(name))
+/// One for the path as it is given, since a link in it may be lost too, and one for where it leads.
+fn notes_of(folder: &Path) -> Option<[PathBuf; 2]> {
+    let state = hearth_server::state_folder()?;
+    let given = PathBuf::from_iter(folder.components());
+    let real = folder.canonicalize().unwrap_or_else(|_| given.clone());
+    let name = |it: PathBuf| format!("community-{}", Hash::of(&[it.as_os_str().as_bytes()]));
+    Some([given, real].map(|it| state.join(name(it))))
 }
 
 /// Notes that `folder` has a community. One that runs is not stopped for want of a place for that.
 pub(super) fn note(folder: &Path) {
     let write = || {
-        let note = note_of(folder).context("neither XDG_STATE_HOME nor HOME is set")?;
-        fs::create_dir_all(note.with_file_name(""))?;
-        anyhow::Ok(replace_file(&note, folder.as_os_str().as_bytes())?)
+        for note in notes_of(folder).context("neither XDG_STATE_HOME nor HOME is set")? {
+            fs::create_dir_all(note.with_file_name(""))?;
+            replace_file(&note, folder.as_os_str().as_bytes())?;
+        }
+        anyhow::Ok(())
     };
     if let Err(error) = write() {
         tracing::warn!(
@@ -35,7 +40,11 @@ pub(super) fn note(folder: &Path) {
 
 /// Fails if a community was ever founded in `folder`.
 pub(super) fn ensure_first(folder: &Path) -> Result<()> {
-    match note_of(folder).filter(|it| it.exists()) {
+    match notes_of(folder)
+        .into_iter()
+        .flatten()
+        .find(|it| it.exists())
+    {
         Some(note) => bail!(
             "{} had a community, and its node is gone; mount its volume, or restore it as the manual's \
              page on hosting says. To found another community there instead, first run `rm {}`",

@@ -112,10 +112,13 @@ fn restore_from(dev: &mut Dev, backup: &Path) {
     run_restored(dev);
 }
 
-/// Whether a rehearsal can restore the folder, beside the running cluster.
+/// Whether the folder can be restored. A real restore passes every check but the last, which finds the running nodes.
 fn is_restorable(dev: &Dev) -> bool {
-    let mut trial = restoring(dev, &folder(dev), &dev.dir().join("authority/host.key"));
+    let key = dev.dir().join("authority/host.key");
+    let refusal = restore(dev, &folder(dev), &key);
+    let mut trial = restoring(dev, &folder(dev), &key);
     let is_restored = trial.arg("--trial").output().unwrap().status.success();
+    assert_eq!(refusal.contains("node running"), is_restored, "{refusal}");
     fs::remove_dir_all(dev.dir().join("restored")).ok();
     is_restored
 }

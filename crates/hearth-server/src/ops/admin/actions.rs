@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, State};
+use hearth_core::GroupId;
 use hearth_core::format::trust::is_marked;
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_replica::catalog::{Catalog, Change, Duty, Given, Order};
@@ -96,13 +97,16 @@ pub(super) async fn remind(
 }
 
 pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json<Extent>, Failure> {
-    let (mut order, mut lacks_post) = (xrpc::input(body).await?, false);
+    let mut order = xrpc::input(body).await?;
     if let Order::Purge(group, post) = order
         && !admin.node.catalog().orders().has(order)
     {
         match admin.bodies.log_with(group, post).await {
             Some(log) => order = Order::Purge(log, post),
-            None if may_return(&admin.node.catalog(), order) => lacks_post = true,
+            // The first purge of a post stands, so it must not name a group that may be the wrong one.
+            None if may_return(&admin.node.catalog(), order) => {
+                order = Order::Purge(GroupId::UNKNOWN, post);
+            }
             None => {
                 let advice = "that group has no such post, so nothing was purged; check both";
                 return Err(ProblemCode::NotFound.because(advice).into());
@@ -112,7 +116,7 @@ pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
     let mut extent = orders::spread(&admin.node, order, ordered.map_err(|_| no_majority())??).await;
     let lacks_group = (order.group()).is_some_and(|it| admin.node.shard_of(&it).is_none());
-    extent.lacks_subject = lacks_post || lacks_group && may_return(&admin.node.catalog(), order);
+    extent.lacks_subject = lacks_group && may_return(&admin.node.catalog(), order);
     admin.backup_lag.until_orders_are_stored(&admin.node).await;
     tracing::info!(?order, "the operator gave an order");
     Ok(Json(extent))

@@ -87,6 +87,12 @@ fn a_lost_folder_gets_no_second_community_unasked_and_none_spoils_the_copies() {
     let refusal = community.refusal();
     assert!(!community.path("community/home").exists(), "{refusal}");
 
+    community
+        .shell("-ec", "mv community elsewhere; ln -s elsewhere community")
+        .unwrap();
+    assert_eq!(community.refusal(), refusal);
+    community.shell("-ec", "rm community").unwrap();
+
     let remedy = refusal.rsplit('`').nth(1).unwrap();
     community.shell("-ec", remedy).unwrap();
     community.start();
