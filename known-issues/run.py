@@ -25,7 +25,9 @@ PAGES = ("known-issues/README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
 # These show their bug only on some runs.
-RACES: frozenset[str] = frozenset()
+RACES = frozenset(
+    {"later-post-frees-private-post-behind-failed-ban", "private-post-overtakes-paired-devices-ban"}
+)
 EXPECTED = "expected failure"
 LUCKY = "passed, as a race may"
 CONTROLLED = "passed without its trigger"

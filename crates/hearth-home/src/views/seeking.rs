@@ -79,9 +79,32 @@ impl Views {
         named: GroupId,
         uri: PostUri,
     ) -> Result<Sought<GroupId>, Error> {
-        if let Some(log) = self.holder(member, Some(named), uri).await? {
-            return self.owned(member, log, uri).await;
+        match self.seek_held(member, named, uri).await? {
+            Sought::Found(log) => Ok(Sought::Found(log)),
+            Sought::Absent | Sought::Unknown => self.seek_at_host(member, named, uri).await,
         }
+    }
+
+    /// The first half of that, which waits for this server's disk however slow it is.
+    pub(crate) async fn seek_held(
+        &self,
+        member: &Member,
+        named: GroupId,
+        uri: PostUri,
+    ) -> Result<Sought<GroupId>, Error> {
+        match self.holder(member, Some(named), uri).await? {
+            Some(log) => self.owned(member, log, uri).await,
+            None => Ok(Sought::Unknown),
+        }
+    }
+
+    /// The second half, for a post that this server does not hold.
+    pub(crate) async fn seek_at_host(
+        &self,
+        member: &Member,
+        named: GroupId,
+        uri: PostUri,
+    ) -> Result<Sought<GroupId>, Error> {
         let followed = self.link.lock().followed_logs(named, &member.did);
         let asked = BTreeSet::from_iter(followed.all());
         // A relay usually knows this answer, which also says whose the post is.

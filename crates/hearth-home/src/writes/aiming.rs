@@ -83,9 +83,11 @@ impl Writes {
             };
             logs.channels().next().is_some()
         };
-        let mut sought = Sought::Unknown;
+        let mut sought = self.views.seek_held(member, named, post).await?;
         let seek = async {
-            sought = self.views.seek_in(member, named, post).await?;
+            if sought == Sought::Unknown {
+                sought = self.views.seek_at_host(member, named, post).await?;
+            }
             if sought == Sought::Absent {
                 let memberships = self.link.lock().memberships(&member.did);
                 let mut others = BTreeSet::from_iter(memberships.iter().map(|it| it.group));

@@ -1,8 +1,8 @@
-//! Nodes whose disks take seconds over each sync.
+//! Servers whose disks take seconds over each sync.
 
 use std::time::{Duration, Instant};
 
-use crate::harness::{Dev, NODES, PATIENCE};
+use crate::harness::{Dev, Fields, NODES, PATIENCE};
 
 /// Syncs are slow while the file MARK exists.
 const SLOW_SYNCS: &str = r"
@@ -38,4 +38,33 @@ fn an_edit_gets_its_verdict_though_every_sending_takes_longer_than_a_node_first_
         }
         assert_eq!(a.verdict(&edit)["status"], "saved");
     }
+}
+
+#[test]
+fn a_personal_servers_slow_disk_sends_no_private_posts_retraction_to_the_open_log() {
+    let mut dev = Dev::start();
+    let (a, mark) = (dev.members().0, dev.dir().join("slow"));
+    let group = &a.found_with(&[]);
+    a.ok(&["role", "create", group, "staff"]);
+    a.ok(&["channel", "create", group, "back", "--role", "staff"]);
+    let post = a.ok(&["post", group, "back", "a regret"]);
+    dev.kill("home-a");
+    dev.preload(
+        "home-a",
+        SLOW_SYNCS,
+        &format!("-DMARK=\"{}\"", mark.display()),
+    );
+    dev.restart("home-a");
+    a.fresh(&["read", group, "back"]);
+
+    std::fs::write(&mark, "").unwrap();
+    let retraction = std::thread::scope(|scope| {
+        let other = scope.spawn(|| a.queue(&["name", group, "Ash"]));
+        // The fault is that the lookup comes while that write has the disk.
+        std::thread::sleep(Duration::from_millis(500));
+        let retraction = a.queue(&["retract", &post.text("uri"), "--group", group]);
+        other.join().unwrap();
+        retraction
+    });
+    assert_eq!(retraction["group"], post["group"]);
 }
