@@ -31,3 +31,5 @@ No test was deleted without a replacement or newly ignored, and no seed, deadlin
 
 The three weaker ones were then made stricter, which no second reviewer has checked. `following.rs` makes a real restore again, which must write nothing and be stopped only by the running nodes.
 The kept story `blind-shutting-lets-post-reach-walk-ins` runs the plain command, and `vigil.rs` has a test of both points.
+
+`private_channels::it_stays_sealed_when_the_operator_ends_its_groups_seal_and_waives_nobody` failed in CI, since its holder can now prove the lost taking, which keeps the whole group sealed. Its holder is now away during the taking, and its assertions stay. A second test has the holder who saw it.

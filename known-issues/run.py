@@ -25,9 +25,7 @@ PAGES = ("known-issues/README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
 # These show their bug only on some runs.
-RACES = frozenset(
-    {"later-post-frees-private-post-behind-failed-ban", "private-post-overtakes-paired-devices-ban"}
-)
+RACES: frozenset[str] = frozenset()
 EXPECTED = "expected failure"
 LUCKY = "passed, as a race may"
 CONTROLLED = "passed without its trigger"

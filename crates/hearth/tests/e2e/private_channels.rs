@@ -228,19 +228,44 @@ fn an_unseen_loss_of_the_role_keeps_the_channel_sealed_until_its_maker_is_back()
 
 #[test]
 fn it_stays_sealed_when_the_operator_ends_its_groups_seal_and_waives_nobody() {
+    stays_sealed_without_the_owner(false);
+}
+
+#[test]
+fn it_stays_sealed_with_its_group_while_a_holder_can_prove_that_a_role_was_taken() {
+    stays_sealed_without_the_owner(true);
+}
+
+/// The taking of a role is lost, and the operator ends the group's seal while the owner is away.
+fn stays_sealed_without_the_owner(holder_saw_it: bool) {
     let mut dev = Dev::start();
     let (owner, holder) = dev.members();
     let former = dev.add_home("former");
     let group = &owner.found_with(&[&holder, &former]);
     open_back_room(&owner, group, &[&holder, &former]);
     dev.back_up_host();
-    owner.ok(&["role", "take", group, "staff", &former.did()]);
     texts(&holder, group);
+    if !holder_saw_it {
+        dev.kill("home-b");
+    }
+    owner.ok(&["role", "take", group, "staff", &former.did()]);
+    if holder_saw_it {
+        // Its verdict comes with the host's word of the taking.
+        holder.ok(&["post", group, "back", "one of us has gone"]);
+    }
     dev.kill("home-a");
     dev.lose_all_since_the_backup();
+    if !holder_saw_it {
+        dev.restart("home-b");
+    }
     dev.until_noticed("home-b");
     assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
-    holder.post(group, "the group is open again");
+    match holder_saw_it {
+        true => eventually("the group waits for the lost edit", || {
+            dev.seals(group).contains("sealed. It waits")
+        }),
+        false => _ = holder.post(group, "the group is open again"),
+    }
 
     let post = holder.queue(&["post", group, "back", "secret plans"]);
     eventually("it meets the seal", || {

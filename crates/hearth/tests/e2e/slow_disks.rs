@@ -1,19 +1,27 @@
 //! Servers whose disks take seconds over each sync.
 
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Dev, Fields, NODES, PATIENCE};
 
-/// Syncs are slow while the file MARK exists.
+/// Each sync takes SYNC_US while the file MARK exists.
 const SLOW_SYNCS: &str = r"
     #include <sys/syscall.h>
     #include <unistd.h>
     static int slowly(long call, int fd) {
-        if (access(MARK, F_OK) == 0) sleep(2);
+        if (access(MARK, F_OK) == 0) usleep(SYNC_US);
         return syscall(call, fd);
     }
     int fsync(int fd) { return slowly(SYS_fsync, fd); }
     int fdatasync(int fd) { return slowly(SYS_fdatasync, fd); }";
+
+fn slow_down(dev: &mut Dev, name: &str, mark: &Path, sync_ms: u32) {
+    let code = format!("#define SYNC_US {sync_ms}000\n{SLOW_SYNCS}");
+    dev.preload(name, &code, &format!("-DMARK=\"{}\"", mark.display()));
+}
 
 #[test]
 fn an_edit_gets_its_verdict_though_every_sending_takes_longer_than_a_node_first_waits() {
@@ -21,7 +29,7 @@ fn an_edit_gets_its_verdict_though_every_sending_takes_longer_than_a_node_first_
     let mark = dev.dir().join("slow");
     for node in NODES {
         dev.kill(node);
-        dev.preload(node, SLOW_SYNCS, &format!("-DMARK=\"{}\"", mark.display()));
+        slow_down(&mut dev, node, &mark, 2_000);
         dev.restart(node);
     }
     NODES.iter().for_each(|node| dev.until_ready(node));
@@ -49,22 +57,35 @@ fn a_personal_servers_slow_disk_sends_no_private_posts_retraction_to_the_open_lo
     a.ok(&["channel", "create", group, "back", "--role", "staff"]);
     let post = a.ok(&["post", group, "back", "a regret"]);
     dev.kill("home-a");
-    dev.preload(
-        "home-a",
-        SLOW_SYNCS,
-        &format!("-DMARK=\"{}\"", mark.display()),
-    );
+    slow_down(&mut dev, "home-a", &mark, 500);
     dev.restart("home-a");
     a.fresh(&["read", group, "back"]);
 
     std::fs::write(&mark, "").unwrap();
+    let is_over = AtomicBool::new(false);
     let retraction = std::thread::scope(|scope| {
-        let other = scope.spawn(|| a.queue(&["name", group, "Ash"]));
-        // The fault is that the lookup comes while that write has the disk.
-        std::thread::sleep(Duration::from_millis(500));
-        let retraction = a.queue(&["retract", &post.text("uri"), "--group", group]);
-        other.join().unwrap();
-        retraction
+        // Other writes keep the disk busy, so that each lookup waits behind a sync.
+        for name in ["Ash", "Alder"] {
+            let (a, is_over) = (&a, &is_over);
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) {
+                    a.run(&["name", group, name, "--wait", "0"]);
+                }
+            });
+        }
+        a.run(&["name", group, "Aspen", "--wait", "0"]);
+        let ran = a.run(&[
+            "retract",
+            &post.text("uri"),
+            "--group",
+            group,
+            "--wait",
+            "0",
+            "--json",
+        ]);
+        is_over.store(true, Relaxed);
+        std::fs::remove_file(&mark).unwrap();
+        ran.json()
     });
     assert_eq!(retraction["group"], post["group"]);
 }
