@@ -53,6 +53,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [long-commands](long-commands.md): Long commands, and what else an edit costs on its way to the log
 - [storm-cost](storm-cost.md): Where a storm's processor time goes, and what did not halve it
 - [full-network](full-network.md): A full network: `squeeze` is still missed
+- [worst-day-after-the-first-fixes](worst-day-after-the-first-fixes.md): What the fixes since 0.3.0 cost the main job
 - [worst-day](worst-day.md): The worst day: first views, and a crowd beside a storm
 
 ## Readers and relays

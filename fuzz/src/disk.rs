@@ -46,14 +46,18 @@ pub const BODIES: Target = Target {
         let (disk, posts) = (MemoryDisk::default(), || {
             SAMPLE.ledger.entries.iter().map(|entry| entry.id)
         });
-        let shelf = BodyCache::new(Arc::new(disk.clone())).shelf(SHARD).unwrap();
+        let shelf = BodyCache::open(Arc::new(disk.clone()), u64::MAX)
+            .unwrap()
+            .shelf(SHARD);
         for entry in &SAMPLE.ledger.entries {
             let label = Label::new(&entry.id.founded_group(), &entry.author, entry.seq);
             shelf.store(label, &entry.id, b"body");
             shelf.note_evicted(label);
         }
         shelf.sync().unwrap();
-        let shelf = BodyCache::new(damaged(&disk, input)).shelf(SHARD).unwrap();
+        let shelf = BodyCache::open(damaged(&disk, input), u64::MAX)
+            .unwrap()
+            .shelf(SHARD);
         shelf.settle().unwrap();
         for post in posts() {
             shelf.get(&post);

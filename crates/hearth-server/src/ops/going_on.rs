@@ -181,13 +181,18 @@ async fn ask_all(node: &Node, word: &Word) -> Vec<(NodeId, Standing)> {
     replies.into_iter().flatten().collect()
 }
 
+/// Whether no further wait can show among the nodes that have answered, which must include this one.
+fn are_ready(node: &Node, replies: &[(NodeId, Standing)]) -> bool {
+    replies.iter().any(|it| it.0 == node.id()) && replies.iter().all(|it| it.1.is_ready)
+}
+
 /// The word that would end the waits of every node that is reached. A wait shows only some seconds after a start,
 /// so there is none only if those nodes are ready.
 pub(crate) async fn waits(State(Admin { node, .. }): State<Admin>) -> Result<Json<Word>, Failure> {
     let deadline = Instant::now() + RESUME_WAIT;
     loop {
         let replies = ask_all(&node, &Word::default()).await;
-        let are_ready = !replies.is_empty() && replies.iter().all(|it| it.1.is_ready);
+        let are_ready = are_ready(&node, &replies);
         let word = Word {
             starts: replies.iter().flat_map(|it| it.1.starts.clone()).collect(),
             waits: Waits::default().left_after(replies),
@@ -216,8 +221,12 @@ pub(crate) async fn spread(
     );
     let deadline = Instant::now() + RESUME_WAIT;
     loop {
-        let left = word.waits.clone().left_after(ask_all(&node, &word).await);
-        if left.is_empty() || Instant::now() >= deadline {
+        let replies = ask_all(&node, &word).await;
+        let (are_ready, left) = (
+            are_ready(&node, &replies),
+            word.waits.clone().left_after(replies),
+        );
+        if left.is_empty() && are_ready || Instant::now() >= deadline {
             return Json(left);
         }
         word.waits = word.waits.joined_by(left);

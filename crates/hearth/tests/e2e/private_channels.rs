@@ -262,7 +262,7 @@ fn stays_sealed_without_the_owner(holder_saw_it: bool) {
     assert_eq!(dev.on_first_node(&["unseal", group]).code, 0);
     match holder_saw_it {
         true => eventually("the group waits for the lost edit", || {
-            dev.seals(group).contains("sealed. It waits")
+            dev.seals(group).contains(&former.did())
         }),
         false => _ = holder.post(group, "the group is open again"),
     }

@@ -22,6 +22,8 @@ use crate::ops::orders::{OrderArgs, OwnRecord, make_room};
 
 /// The extension of the operator's note of the backups that they took.
 const NOTE: &str = "backed-up";
+/// The file in a restored authority that says where it was written.
+const RESTORED_IN: &str = "orders.restored-in";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Reach {
@@ -123,6 +125,23 @@ impl Reach {
                 covers(&note) && is_original(&note)
             })
     }
+}
+
+/// Notes that a real restore has written `authority`, with every order that was then in reach.
+pub(super) fn note_restored(authority: &Path) -> Result<()> {
+    let path = authority.join(RESTORED_IN);
+    let place = serde_json::to_vec(&Place::of(&path)?)?;
+    Ok(files::write_private(&path, &place)?)
+}
+
+/// Whether `authority` is the very folder that a real restore wrote after `epoch`.
+pub(super) fn is_restored_since(authority: &Path, epoch: u64) -> bool {
+    let path = authority.join(RESTORED_IN);
+    let is_original = || {
+        let noted: Place = serde_json::from_slice(&fs::read(&path)?)?;
+        anyhow::Ok(noted == Place::of(&path)?)
+    };
+    Origin::of_authority(authority).epoch > epoch && is_original().unwrap_or(false)
 }
 
 /// What tells a folder from a copy of it, though not from an image of its disk.

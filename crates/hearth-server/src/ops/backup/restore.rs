@@ -20,7 +20,7 @@ use hearth_store::state::{Import, Store};
 
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
-use super::reach::Reach;
+use super::reach::{self, Reach};
 use super::survivors;
 use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::KeyFile;
@@ -154,6 +154,7 @@ pub(crate) fn restore(
     // A backup that follows the cluster is such a record itself.
     let has_record = recency.is_some()
         || reach.is_noted_in_use(record, host, &old_authority)
+        || reach::is_restored_since(&old_authority, origin.epoch)
         || (record.given_here(host)?.iter()).any(|it| backed_up_orders.lacks(it));
     ensure!(has_record || is_trial || earlier.without_orders, NO_ORDERS);
     let serials = [backed_up, noted, reached.serial];
@@ -224,6 +225,7 @@ pub(crate) fn restore(
     (record.note(host, Some(&old_authority), Reached { serial, epoch })).ok();
     record.note(host, Some(&authority), Reached { serial, epoch })?;
     if !is_trial {
+        reach::note_restored(&authority)?;
         record.note_restore(host, &old_authority, epoch);
     }
     // A later restore that has none of those notes goes by its clock, and must not be in this second.
