@@ -195,6 +195,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [promises-seal-and-overload](promises-seal-and-overload.md): Checking the seal and the overload work from outside
 - [simulator](simulator.md): The simulator, and what it found
 - [simulated-overloads](simulated-overloads.md): Simulating an overload
+- [checking-the-first-fixes](checking-the-first-fixes.md): What testers found in 0.3.0 and in the fixes after it
 - [changed-tests-after-0.3.0](changed-tests-after-0.3.0.md): Whether the tests that changed since are as strict
 - [changed-tests](changed-tests.md): A review of the tests that changed after 9996345b
 - [one-pool](one-pool.md): All tests in one pool
