@@ -36,6 +36,18 @@ fn founded(zones: &[&str], replicas: usize) -> Catalog {
 }
 
 #[test]
+fn a_node_with_shards_may_have_started_though_it_has_claimed_no_folder() {
+    let (mut catalog, newcomer) = (founded(&["a", "b", "c"], 3), NodeId(4));
+    assert_eq!(catalog.folder(NodeId(3)), None);
+    assert!(catalog.may_have_started(NodeId(3)));
+    let admission = Amendment::Admit(newcomer, info(newcomer, "a"));
+    amend(&mut catalog, admission).unwrap();
+    assert!(!catalog.may_have_started(newcomer));
+    catalog.apply(Change::ClaimFolder(newcomer, FolderName([4; 8])));
+    assert!(catalog.may_have_started(newcomer));
+}
+
+#[test]
 fn replicas_are_spread_over_zones_and_evenly_over_nodes() {
     let catalog = founded(&["a", "a", "b", "b", "c", "c"], 3);
     for placement in catalog.placements().values() {

@@ -197,7 +197,7 @@ pub(crate) async fn may_be_split(node: &Node) -> bool {
     let (all, catalog) = (Vec::from_iter(node.all_known()), node.catalog());
     let heard = node.peers().sound_out(all.clone()).await;
     let is_away =
-        |it: &&NodeId| **it != node.id() && !heard.contains(it) && catalog.folder(**it).is_some();
+        |it: &&NodeId| **it != node.id() && !heard.contains(it) && catalog.may_have_started(**it);
     (known_sets(&all).iter()).any(|nodes| 2 * nodes.iter().filter(is_away).count() > nodes.len())
 }
 
