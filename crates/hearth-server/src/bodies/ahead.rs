@@ -275,23 +275,28 @@ impl Bodies {
     ) -> Result<(), Wait> {
         let majority = nodes.len() / 2 + 1;
         let ask = |node: &NodeId| self.ack_of(receipt, *node, shard);
-        let mut acks = FuturesUnordered::from_iter(nodes.iter().map(ask));
-        let (mut synced, mut busy, mut silent) = (0, 0, 0);
+        // All that is known counts at once, or the reason would depend on the order of the nodes.
+        let mut acks =
+            FuturesUnordered::from_iter(nodes.iter().map(ask)).ready_chunks(majority * 2);
+        let (mut left, mut synced, mut busy, mut silent) = (nodes.len(), 0, 0, 0);
         while synced < majority {
             let kept_for = receipt.kept_for(receipt.epoch).ok_or(Wait::Busy)?;
-            let ack = timeout(kept_for, acks.next()).await;
-            match ack.map_err(|_| Wait::Busy)? {
-                Some(Ok(())) => synced += 1,
-                Some(Err(Wait::Busy)) => busy += 1,
-                Some(Err(Wait::NoMajority)) => silent += 1,
-                _ => {}
+            let known = timeout(kept_for, acks.next()).await;
+            for ack in known.map_err(|_| Wait::Busy)?.unwrap_or_default() {
+                left -= 1;
+                match ack {
+                    Ok(()) => synced += 1,
+                    Err(Wait::Busy) => busy += 1,
+                    Err(Wait::NoMajority) => silent += 1,
+                    Err(_) => {}
+                }
             }
-            if synced + acks.len() >= majority {
+            if synced + left >= majority {
                 continue;
             }
             return Err(if nodes.len() - silent < majority {
                 Wait::NoMajority
-            } else if synced + acks.len() + busy >= majority {
+            } else if synced + left + busy >= majority {
                 Wait::Busy
             } else {
                 Wait::Text

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use hearth_core::wire::Submission;
-use hearth_core::{Action, Content, Edit, EditId, Nonce};
+use hearth_core::wire::{Outcome, Submission};
+use hearth_core::{Action, Content, Edit, EditId, Nonce, Wait};
 
 use crate::bodies::{TEXT, attach, copies, setting, until_copies};
 use crate::calls::newest;
@@ -113,4 +113,26 @@ async fn the_text_of_a_revision_that_waits_is_not_kept_once_its_post_is_retracte
     client.submit(std::slice::from_ref(&run)).await;
     client.post(&owner, group, FIRST).await;
     resend_until(&cluster, &mut client, &run, 0).await;
+}
+
+#[tokio::test]
+async fn a_node_with_no_room_for_a_revision_still_says_that_its_shard_has_no_majority() {
+    let (mut cluster, mut client, owner, group) = setting().await;
+    let (post, _) = client.post(&owner, group, FIRST).await;
+    (2..=3).for_each(|node| cluster.kill(node));
+    eventually("the others are gone", async || {
+        let status = cluster.admin(1, "/status").await;
+        status["linked"].as_array()?.is_empty().then_some(())
+    })
+    .await;
+    let (mut client, text) = (cluster.connect(1).await, vec![b'x'; 60_000]);
+    // Together they are more than a node keeps of texts that have no verdict.
+    for _ in 0..500 {
+        let run = owner.edit(group.id, revision(post, &text)).1;
+        let outcomes = client.submit(&[attach(run, &text, false)]).await;
+        let Outcome::Retry(retry) = &outcomes[0] else {
+            panic!("it was answered with {outcomes:?}");
+        };
+        assert_eq!(retry.why, Wait::NoMajority);
+    }
 }
