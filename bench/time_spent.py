@@ -2,6 +2,7 @@
 """Runs a workload under `perf`, and says where each kind of process spent its time in each phase.
 
 It needs root and a build with frame pointers (`RUSTFLAGS="-C force-frame-pointers=yes"`).
+With `--machines` it runs all the workload's copies as a fleet, whose machines must be this one.
 The folder gets the tool's report, the table, and a tree of calls for each kind and phase.
 """
 
@@ -36,13 +37,16 @@ Stack = tuple[str, ...]
 
 
 def note_kinds(tool: subprocess.Popen[str], kinds: dict[int, str]) -> None:
-    """Notes which of the tool's children are nodes, relays and workers, until it ends."""
+    """Notes which of the tool's descendants are nodes, relays and workers, until it ends."""
+    family = {tool.pid}
     while tool.returncode is None:
-        command = ["ps", "-o", "pid=,args=", "--ppid", str(tool.pid)]
+        command = ["ps", "-e", "-o", "pid=,ppid=,args="]
         for line in subprocess.run(command, capture_output=True, text=True).stdout.splitlines():
-            pid, _, verb, *_ = [*line.split(), ""]
-            if verb in KINDS:
-                kinds[int(pid)] = KINDS[verb]
+            pid, parent, _, verb, *_ = [*line.split(), ""]
+            if int(parent) in family:
+                family.add(int(pid))
+                if verb in KINDS:
+                    kinds[int(pid)] = KINDS[verb]
         time.sleep(2)
 
 
@@ -55,7 +59,7 @@ def record(command: list[str], seconds: float, out: Path) -> tuple[float, dict[i
         threading.Thread(target=note_kinds, args=(tool, kinds), daemon=True).start()
         for line in tool.stderr or ():
             print(line, end="", file=text, flush=True)
-            if said := re.match(r"time 0 is ([\d.]+)", line):
+            if zero is None and (said := re.search(r"time 0 is ([\d.]+)", line)):
                 zero = float(said[1]) - time.time() + time.monotonic()
                 length = zero + seconds - time.monotonic()
                 sample = f"perf record -q -a -g -e cpu-clock -F {HERTZ} -k monotonic -N -o".split()
@@ -123,7 +127,7 @@ def queued_cores(report: dict[str, Any], kind: str, start: int, end: int) -> flo
 
 def table(out: Path, zero: float, kinds: dict[int, str], duration: int) -> Iterator[str]:
     """The cores that each kind spent on each use in each phase. It also writes the profiles."""
-    report = json.loads((out / "report.json").read_text())
+    report = json.loads(min(out.glob("*report.json")).read_text())
     spans = (phase["during_s"] for phase in report["phases"])
     phases = [(start, min(end, duration)) for start, end in spans if start < duration]
     stacks: defaultdict[tuple[str, int, int], Counter[Stack]] = defaultdict(Counter)
@@ -151,11 +155,16 @@ def main() -> None:
     parser.add_argument("--seed", required=True)
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--tool", default="target/release/hearth-load")
+    parser.add_argument("--machines")
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
     duration = int(tomllib.loads(args.workload.read_text())["duration_s"])
-    command = [args.tool, "run", str(args.workload), "--seed", args.seed]
-    command += ["--report", str(args.out / "report.json")]
+    run = ["run", str(args.workload), "--seed", args.seed]
+    if args.machines:
+        fleet = ["--machines", args.machines, "--scale", "--share-relays", "--out", str(args.out)]
+        command = [args.tool, "fleet", *run, *fleet]
+    else:
+        command = [args.tool, *run, "--report", str(args.out / "report.json")]
     zero, kinds = record(command, duration, args.out)
     text = "\n".join(table(args.out, zero, kinds, duration))
     (args.out / "perf.data").unlink()
