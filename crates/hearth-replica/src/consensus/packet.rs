@@ -53,7 +53,7 @@ impl Packet {
     /// Whether it only confirms reads, so that no edit waits for it.
     pub fn can_wait(&self) -> bool {
         let can_wait = |it: &_| match it {
-            Message::Shard(_, Body::Read { .. } | Body::Confirmed { .. }) => true,
+            Message::Shard(_, Body::Read(_) | Body::Confirmed { .. }) => true,
             Message::Shard(_, Body::Raft(raft)) => raft.confirms_a_read(),
             _ => false,
         };
@@ -118,12 +118,7 @@ pub(super) enum Body {
     Resigned(u64),
     /// Tells the leader which identity the sender has now.
     Identity(ReplicaId),
-    /// Asks the leader of `term` to confirm the reads of its member `id`, up to this number.
-    Read {
-        read: u64,
-        term: u64,
-        id: ReplicaId,
-    },
+    Read(ReadRequest),
     /// Those reads may be answered once the item that the leader of `term` has at `index` is applied.
     Confirmed {
         read: u64,
@@ -173,7 +168,7 @@ impl Body {
             | Self::Results(Results { term, .. })
             | Self::EarlyVote(EarlyVote { term, .. })
             | Self::Resigned(term)
-            | Self::Read { term, .. }
+            | Self::Read(ReadRequest { term, .. })
             | Self::Confirmed { term, .. }
             | Self::AskTerm { term, .. }
             | Self::TermAt { term, .. }
@@ -184,6 +179,17 @@ impl Body {
             _ => None,
         }
     }
+}
+
+/// Asks the leader of `term` to confirm the reads of its member `id`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ReadRequest {
+    /// The number of the newest.
+    pub(super) read: u64,
+    pub(super) term: u64,
+    pub(super) id: ReplicaId,
+    /// Whether the member would answer that leader's heartbeat now.
+    pub(super) follows: bool,
 }
 
 /// What a replica says of the results that it has reached.

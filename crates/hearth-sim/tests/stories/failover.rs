@@ -555,3 +555,31 @@ fn a_leader_whose_disk_hangs_gives_up_though_the_others_stall_now_and_then() {
         write(&mut cluster, B);
     }
 }
+
+#[test]
+fn a_followers_read_takes_one_trip_among_three() {
+    const LAG_MS: u64 = 30;
+    let mut cluster = cluster(3);
+    for (from, to) in [(A, B), (B, C), (C, A)] {
+        cluster.set_lag_ms(from, to, LAG_MS);
+        cluster.set_lag_ms(to, from, LAG_MS);
+    }
+    let index = write(&mut cluster, A);
+    cluster.wait(1_000);
+    assert_eq!(leader(&cluster, B, SHARD), Some(A));
+    let began_ms = cluster.now_ms();
+    assert!(matches!(read(&mut cluster, B), Outcome::At(at) if at >= index));
+    assert!((2 * LAG_MS..3 * LAG_MS).contains(&(cluster.now_ms() - began_ms)));
+}
+
+#[test]
+fn a_leader_and_one_follower_of_five_confirm_no_read() {
+    let mut cluster = cluster(5);
+    write(&mut cluster, A);
+    assert_eq!(leader(&cluster, B, SHARD), Some(A));
+    for (near, far) in [A, B].into_iter().flat_map(|it| [3, 4, 5].map(|far| (it, far))) {
+        cluster.cut(near, NodeId(far));
+        cluster.cut(NodeId(far), near);
+    }
+    assert_eq!(read(&mut cluster, B), Outcome::Refused(Refusal::NoMajority));
+}

@@ -274,7 +274,7 @@ impl Replica {
             Body::Resigned(term) if term == self.raft.term => self.on_peer_gone(host, from),
             Body::Identity(id) if id.node() == from && id.0 != 0 => self.on_identity(id),
             Body::Resigned(_) | Body::Identity(_) => {}
-            Body::Read { read, term, id } => self.on_read(from, read, term, id),
+            Body::Read(request) => self.on_read(host, from, request),
             Body::Confirmed { read, term, index } => self.on_confirmed(from, read, term, index),
             Body::Fetch {
                 transfer,

@@ -4,6 +4,10 @@
 //! commit index *after* the request arrives, and then hears from a majority that it still leads.
 //! So that index covers everything acknowledged before the batch, and before every earlier batch.
 //! The reads are answered once the machine has been told to show that much.
+//!
+//! A follower's request is itself its word, from after those reads came, that it is in the leader's term. So where
+//! the two are a majority, as among three voters, the leader asks nobody else. A later leader needs the vote of one
+//! of them, and so had acknowledged nothing when the reads came.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,7 +19,7 @@ use super::Replica;
 use crate::NodeId;
 use crate::consensus::host::Host;
 use crate::consensus::members::ReplicaId;
-use crate::consensus::packet::Body;
+use crate::consensus::packet::{Body, ReadRequest};
 use crate::consensus::trips::delay_ms;
 use crate::consensus::{Refusal, Task, Token};
 
@@ -90,14 +94,26 @@ impl Replica {
     }
 
     /// An index says something only to a replica that has this leader's log.
-    pub(super) fn on_read(&mut self, from: NodeId, number: u64, term: u64, id: ReplicaId) {
+    pub(super) fn on_read(&mut self, host: &mut Host, from: NodeId, request: ReadRequest) {
+        let ReadRequest { read, term, id, .. } = request;
         let is_member = id.node() == from && self.members.all().any(|member| member == id);
-        if let Some(lead) = &mut self.lead
-            && is_member
-            && term == self.raft.term
-        {
-            lead.rounds.requests.insert(from, number);
+        if !(is_member && self.is_leading() && term == self.raft.term) {
+            return;
         }
+        if request.follows && self.confirms_with(host, id) {
+            let index = self.raft.raft_log.committed;
+            host.send(from, self.shard, Body::Confirmed { read, term, index });
+        } else if let Some(lead) = &mut self.lead {
+            lead.rounds.requests.insert(from, read);
+        }
+    }
+
+    /// Whether this leader's commit index needs no word but that of `follower`.
+    fn confirms_with(&self, host: &Host, follower: ReplicaId) -> bool {
+        self.takes_part(host)
+            && self.raft.commit_to_current_term()
+            && !self.is_given_up(follower)
+            && (self.members).has_majority(|id| id == self.id() || id == follower)
     }
 
     pub(super) fn on_confirmed(&mut self, from: NodeId, number: u64, term: u64, index: u64) {
@@ -119,10 +135,19 @@ impl Replica {
         if std::mem::take(&mut self.reads.must_ask)
             && let Some(newest) = self.reads.batches.back().filter(|b| b.index.is_none())
         {
-            let (read, term, id) = (newest.number, self.raft.term, self.id());
+            let request = |follows| ReadRequest {
+                read: newest.number,
+                term: self.raft.term,
+                id: self.id(),
+                follows,
+            };
             match self.leader() {
-                Some(_) if self.is_leading() => self.on_read(host.node, read, term, id),
-                Some(leader) => host.send(leader, self.shard, Body::Read { read, term, id }),
+                Some(_) if self.is_leading() => self.on_read(host, host.node, request(false)),
+                Some(leader) => {
+                    let has_term = host.vouched && host.writer.is_synced(self.vote_job);
+                    let request = request(has_term && self.takes_part(host));
+                    host.send(leader, self.shard, Body::Read(request));
+                }
                 None => {}
             }
         }
