@@ -10,12 +10,16 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::upstream::Ticks;
+
 /// Rounds of one question, whose answer is a `T`, and to which each asker may bring an `I`. Clones share the rounds.
 #[derive(Clone)]
 pub(crate) struct Rounds<T, I = ()> {
     state: Arc<Mutex<State<T, I>>>,
     /// Where they run, whichever thread asks.
     runtime: Handle,
+    /// The period of the [`Ticks`] on which they start, unless each starts as soon as it can.
+    period: Option<Duration>,
 }
 
 struct State<T, I> {
@@ -34,7 +38,14 @@ impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
             next: None,
             brought: Vec::new(),
         }));
-        Self { state, runtime }
+        let period = None;
+        Self { state, runtime, period }
+    }
+
+    /// Rounds that start only on the [`Ticks`] of `period`.
+    pub(crate) fn on_ticks(runtime: Handle, period: Duration) -> Self {
+        let period = Some(period);
+        Self { period, ..Self::new(runtime) }
     }
 
     /// The answer to a round that starts after this call, if it gets one. `ask` runs one round,
@@ -69,7 +80,7 @@ impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
     }
 
     async fn run<F: Future<Output = (Option<T>, Duration)>>(self, ask: impl Fn(Vec<I>) -> F) {
-        while let Some((askers, items)) = self.start_round() {
+        while let Some((askers, items)) = self.start_round().await {
             let (answer, rest) = ask(items).await;
             askers.send_replace(answer);
             drop(askers);
@@ -79,7 +90,11 @@ impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
         }
     }
 
-    fn start_round(&self) -> Option<(watch::Sender<Option<T>>, Vec<I>)> {
+    async fn start_round(&self) -> Option<(watch::Sender<Option<T>>, Vec<I>)> {
+        let is_awaited = self.state.lock().next.is_some();
+        if let Some(period) = self.period.filter(|_| is_awaited) {
+            Ticks::new(period).wait(Duration::ZERO).await;
+        }
         let mut state = self.state.lock();
         state.running = state.next.is_some();
         Some((state.next.take()?, std::mem::take(&mut state.brought)))
@@ -122,6 +137,17 @@ mod tests {
         for asker in later {
             assert_eq!(asker.await.unwrap(), Some(2));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn those_who_come_before_a_tick_share_its_round() {
+        let rounds = Rounds::on_ticks(Handle::current(), Duration::from_secs(1 << 32));
+        let ask = async |after_s| {
+            tokio::time::sleep(Duration::from_secs(after_s)).await;
+            let count = |items: Vec<()>| async move { (Some(items.len()), Duration::ZERO) };
+            rounds.join_with(Some(()), count).await
+        };
+        assert_eq!(tokio::join!(ask(0), ask(1)), (Some(2), Some(2)));
     }
 
     #[tokio::test]
