@@ -39,13 +39,20 @@ impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
             brought: Vec::new(),
         }));
         let period = None;
-        Self { state, runtime, period }
+        Self {
+            state,
+            runtime,
+            period,
+        }
     }
 
     /// Rounds that start only on the [`Ticks`] of `period`.
     pub(crate) fn on_ticks(runtime: Handle, period: Duration) -> Self {
         let period = Some(period);
-        Self { period, ..Self::new(runtime) }
+        Self {
+            period,
+            ..Self::new(runtime)
+        }
     }
 
     /// The answer to a round that starts after this call, if it gets one. `ask` runs one round,

@@ -25,12 +25,12 @@ use hearth_core::wire::{
 use hearth_core::{Frame, GroupId, Hash, Seq, Signed, limits};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, sleep};
 use tokio_websockets::Message;
 
 use super::gathering::{Gathering, Haste};
 use super::vigil::{BEAT, Vigil};
-use super::{Lane, guest};
+use super::{Lane, Ticks, guest};
 use crate::epoch::Epoch;
 use crate::node::RevokedList;
 use crate::pass::{Asker, Passes};
@@ -40,8 +40,11 @@ use crate::upstream::Confirmed;
 const QUEUED_MESSAGES: usize = 32 << 10;
 /// Messages that wait for one feed's pump. When there are more, the link waits.
 const SUBSCRIPTION_MESSAGES: usize = 64;
-/// A link on which nothing waits, that is backed up, or that brings other things, is pinged once in this many beats.
+/// A link that is backed up, that brings other things, or beside which another keeps watch, is pinged once in this
+/// many beats. So is the one for live edits while nothing waits on it.
 const IDLE_BEATS: u32 = 5;
+/// The same for any other on which nothing waits.
+const UNUSED_BEATS: u32 = 10;
 /// How many times longer a probe may take if its upstream shows by frames that it has a majority.
 const BUSY_PROBE_WAITS: u32 = 3;
 /// The pause after a call that a talking upstream did not answer.
@@ -627,7 +630,7 @@ async fn unless_silent<T>(
 /// Whether a message says all that a pong would. A server that has lost its majority soon has none of these to send.
 fn shows_work(message: &ServerMessage) -> bool {
     match message {
-        ServerMessage::Frame(_) => true,
+        ServerMessage::Frame(_) | ServerMessage::Head(_) => true,
         ServerMessage::Reply(it) => !matches!(it.reply, Reply::Problem(_)) && !it.reply.is_stale(),
         _ => false,
     }
@@ -635,6 +638,8 @@ fn shows_work(message: &ServerMessage) -> bool {
 
 /// Has the upstream pinged, and its silences noted. Silence is counted in beats, so a process
 /// that is held up itself blames nobody.
+///
+/// Only silence on all links counts against an upstream, so one link [keeps watch](Vigil::is_watched_by_another) for all.
 async fn watch(
     lane: Lane,
     (ear, is_at_work): (&Ear, &AtomicBool),
@@ -642,11 +647,10 @@ async fn watch(
     vigil: &Vigil,
     ping: &Notify,
 ) -> anyhow::Result<()> {
-    let (mut beats, mut silence, mut idle_beats) = (interval(BEAT), Duration::ZERO, 0);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut beats, mut silence, mut idle_beats) = (Ticks::new(BEAT), Duration::ZERO, 0);
     let (mut is_pinged, mut amid) = (false, Duration::ZERO);
     loop {
-        beats.tick().await;
+        beats.wait(BEAT / 2).await;
         let is_heard = ear.take_bytes() > 0;
         if is_heard {
             vigil.hear();
@@ -677,12 +681,15 @@ async fn watch(
         };
         // Pongs would pile up behind a long message, and take a thin line from it.
         let is_backed_up = ear.is_amid() || silence >= IDLE_BEATS * BEAT;
-        is_pinged |= !is_idle;
-        idle_beats = if has_worked || is_idle || is_backed_up {
-            (idle_beats + 1) % IDLE_BEATS
-        } else {
-            0
+        let is_sound = silence.is_zero() && !ear.is_amid();
+        let keeps_watch = !is_idle && !vigil.is_watched_by_another(lane, is_sound);
+        is_pinged |= keeps_watch;
+        let period_beats = match is_idle && lane != Lane::Live {
+            true => UNUSED_BEATS,
+            false if has_worked || is_backed_up || !keeps_watch => IDLE_BEATS,
+            false => 1,
         };
+        idle_beats = (idle_beats + 1) * u32::from(idle_beats + 1 < period_beats);
         if idle_beats == 0 {
             is_pinged = true;
             ping.notify_one();
@@ -757,6 +764,11 @@ async fn deliver(
         }
         ServerMessage::Revoked(part) => {
             revoked.add(part.devices.iter().copied());
+            return Ok(());
+        }
+        ServerMessage::Pong(_) => {
+            // At once, or at the next beat a dead link could be looked at first.
+            vigil.hear();
             return Ok(());
         }
         ServerMessage::Late(_) => {

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
+use super::Lane;
 use super::excuses::Excuses;
 use super::trials::Trials;
 
@@ -35,7 +36,7 @@ const RECENT: Duration = Duration::from_secs(3);
 const SLOW: Duration = Duration::from_secs(6);
 /// How long any other fault is held against it. After that it is tried again, since it may be back.
 const FAULT_LASTS: Duration = Duration::from_secs(10);
-/// How often a link on which something waits is pinged and looked at.
+/// How often a link is looked at, and an upstream on which something waits is pinged.
 pub(super) const BEAT: Duration = Duration::from_millis(100);
 /// One that is silent for this long is not answering.
 const QUIET: Duration = BEAT.saturating_mul(2);
@@ -67,6 +68,8 @@ struct Signs {
     /// When its link for live edits was last found to have been silent for seconds.
     stuck: Option<Instant>,
     is_overseen: bool,
+    /// The link that keeps watch for all, and when it last said so.
+    watcher: Option<(Lane, Instant)>,
 }
 
 fn is_within(at: Option<Instant>, span: Duration) -> bool {
@@ -84,6 +87,7 @@ impl Default for Vigil {
                 said_slow: None,
                 stuck: None,
                 is_overseen: false,
+                watcher: None,
             }),
             faulted: Mutex::new(None),
             excuses: Mutex::default(),
@@ -108,6 +112,21 @@ impl Vigil {
     pub(super) fn hear(&self) {
         let signs = &mut *self.signs.lock();
         (signs.heard, signs.silence, signs.given_up) = (Instant::now(), None, None);
+    }
+
+    /// Asked at each beat by each link on which something waits. The one that keeps watch has that for as long as it
+    /// `is_sound`, and so is answered in time. Then all are pinged, and one dead link is not taken for a silent upstream.
+    /// The link for live edits is always watched, since writers leave it for its own silence.
+    pub(super) fn is_watched_by_another(&self, lane: Lane, is_sound: bool) -> bool {
+        let watcher = &mut self.signs.lock().watcher;
+        let is_another = |(its, at): (Lane, Instant)| its != lane && at.elapsed() < BEAT * 3 / 2;
+        if lane != Lane::Live && watcher.is_some_and(is_another) {
+            return true;
+        }
+        if is_sound && lane != Lane::Bulk {
+            *watcher = Some((lane, Instant::now()));
+        }
+        false
     }
 
     /// A ping was answered after a silence of this length.

@@ -577,7 +577,10 @@ fn a_leader_and_one_follower_of_five_confirm_no_read() {
     let mut cluster = cluster(5);
     write(&mut cluster, A);
     assert_eq!(leader(&cluster, B, SHARD), Some(A));
-    for (near, far) in [A, B].into_iter().flat_map(|it| [3, 4, 5].map(|far| (it, far))) {
+    for (near, far) in [A, B]
+        .into_iter()
+        .flat_map(|it| [3, 4, 5].map(|far| (it, far)))
+    {
         cluster.cut(near, NodeId(far));
         cluster.cut(NodeId(far), near);
     }
