@@ -73,15 +73,19 @@ impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
     where
         F: Future<Output = (Option<T>, Duration)> + Send + 'static,
     {
-        let mut answer = {
+        let (mut answer, was_running) = {
             let mut state = self.state.lock();
             state.brought.extend(item);
-            if !std::mem::replace(&mut state.running, true) {
-                self.runtime.spawn(self.clone().run(ask));
-            }
             let next = state.next.get_or_insert_with(|| watch::Sender::new(None));
-            next.subscribe()
+            (
+                next.subscribe(),
+                std::mem::replace(&mut state.running, true),
+            )
         };
+        // Not under the lock, which the woken thread needs at once.
+        if !was_running {
+            self.runtime.spawn(self.clone().run(ask));
+        }
         let answer = answer.wait_for(Option::is_some).await.ok()?;
         answer.clone()
     }
