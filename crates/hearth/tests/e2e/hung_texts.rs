@@ -124,9 +124,11 @@ fn a_node_whose_attachments_hang_has_others_answer_its_readers() {
     dev.reroute("home-b", dev.process("node-3").address.parse().unwrap());
     let mark = hang(&dev, "data/bodies/parts");
     post_file(&dev, &a, group, "it is never written");
-    eventually("it is not serving", || {
-        dev.look("node-3", "/serving").is_none()
+    // It can be unready for a moment for other reasons, so that is no sign of the disk.
+    eventually("it counts the disk as hung", || {
+        (dev.look("node-3", "/metrics")).is_some_and(|it| it.contains("unerased_files 1\n"))
     });
+    assert_eq!(dev.look("node-3", "/serving"), None);
     assert_eq!(dev.look("node-3", "/ready"), None);
     a.post(group, "a later text");
     eventually("a fresh view has the text", || {
