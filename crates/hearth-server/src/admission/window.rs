@@ -6,10 +6,10 @@
 //! applied, and shrinks while they do. That queue is what live edits feel, and leaders report it, so
 //! a slow disk or a distant replica is not mistaken for it.
 //!
-//! A looser bound on the whole delay catches a queue anywhere else, such as on a link between nodes.
-//! All shards wait in that one, so the window may become very small, and the long queue then stands
-//! at the gate, where groups take turns. A delay that even the smallest window does not end is no
-//! queue of ours, and is put up with.
+//! A looser bound on the whole delay catches a queue anywhere else. A few hundred edits can fill only a thin
+//! network, so only for a queue on this node's own links does the window become very small. The long queue then
+//! stands at the gate, where groups take turns. Full cores or one late leader leave it at its least.
+//! A delay that the smallest window does not end is no queue of ours, and is put up with.
 
 use std::time::{Duration, Instant};
 
@@ -28,16 +28,26 @@ const DELAY_TARGET: Duration = Duration::from_millis(120);
 /// The least time between two changes.
 const PERIOD: Duration = Duration::from_millis(25);
 
+/// The part of an answer's lateness that a window shrinks for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Curable {
+    late: Duration,
+    /// How much of that this node's own network explains.
+    on_links: Duration,
+}
+
 impl Tempo {
-    /// The part of an answer's lateness that this tempo's window shrinks for, when this node's own
-    /// network has a `queue`. A slow disk or an election is no quicker for fewer live edits, which
-    /// would only wait at the gate as well. So for those only that queue counts. The round trip to
-    /// some other node says nothing, since a quiet link's includes the wait for a heartbeat.
-    pub(super) fn curable(self, late: Duration, queue: Duration) -> Duration {
-        match self {
-            Self::Live => late.min(queue),
+    /// What this tempo's window shrinks for, when this node's own network has a `queue`. A slow disk or an
+    /// election is no quicker for fewer live edits, which would only wait at the gate as well. So for those only
+    /// that queue counts. The round trip to some other node says nothing, since a quiet link's includes the wait
+    /// for a heartbeat.
+    pub(super) fn curable(self, late: Duration, queue: Duration) -> Curable {
+        let on_links = late.min(queue);
+        let late = match self {
+            Self::Live => on_links,
             Self::Backlog => late,
-        }
+        };
+        Curable { late, on_links }
     }
 
     /// The same for the time that it was `queued` to be applied. On cores that other work has filled, every step takes
@@ -68,8 +78,9 @@ pub(super) struct Window {
 #[derive(Default)]
 struct Answers {
     count: u32,
-    /// The sum of their lateness.
+    /// The sum of their lateness, and of the network's part in it.
     late: Duration,
+    on_links: Duration,
     /// The sum of their waits to be applied.
     queued: Duration,
 }
@@ -118,25 +129,32 @@ impl Window {
     }
 
     /// Takes how late one proposal's answer was, and how long the proposal waited to be applied.
-    pub(super) fn note_answer(&mut self, late: Duration, queued: Duration, now: Instant) {
-        let answers = &mut self.answers;
-        answers.count += 1;
-        answers.late += late;
-        answers.queued += queued;
-        let (late, queued) = (answers.late / answers.count, answers.queued / answers.count);
+    pub(super) fn note_answer(&mut self, curable: Curable, queued: Duration, now: Instant) {
+        let sum = &mut self.answers;
+        sum.count += 1;
+        sum.late += curable.late;
+        sum.on_links += curable.on_links;
+        sum.queued += queued;
+        let [late, on_links, queued] =
+            [sum.late, sum.on_links, sum.queued].map(|it| it / sum.count);
         if now - self.changed < PERIOD.max(late / 2) {
             return;
         }
         self.borne = self.borne.min(late);
         let (least, allowed) = (MIN_EDITS * self.scale, DELAY_TARGET + 2 * self.borne);
+        let smallest = if on_links > late / 2 {
+            LAST_EDITS
+        } else {
+            least
+        };
         self.edits = match self.edits {
-            LAST_EDITS if late > allowed => {
+            edits if edits <= smallest && late > allowed => {
                 self.borne = late;
-                LAST_EDITS
+                edits
             }
             edits if late > allowed => {
                 let part = allowed.div_duration_f64(late).clamp(0.25, 0.875);
-                ((edits as f64 * part) as usize).max(LAST_EDITS)
+                ((edits as f64 * part) as usize).max(smallest)
             }
             edits if edits < least && late < allowed / 4 => (2 * edits).min(least),
             edits if !self.was_full => edits,
@@ -151,19 +169,44 @@ impl Window {
 mod tests {
     use super::*;
 
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Where a gate's edits queue.
+    #[derive(Clone, Copy, PartialEq)]
+    enum Neck {
+        Applying,
+        Links,
+        Unreported,
+    }
+
     /// The delay that a busy gate settles on, when a round trip that once took 1 ms now takes `base`,
     /// and the replicas decide `rate` edits a second.
-    fn settled_delay(base: Duration, rate: f64, is_queue_reported: bool) -> Duration {
+    fn settled_delay(base: Duration, rate: f64, neck: Neck) -> Duration {
         let mut now = Instant::now();
-        let (mut window, mut delay) = (Window::new(now), Duration::ZERO);
+        let (mut window, mut took) = (Window::new(now), Duration::ZERO);
         for _ in 0..150 {
-            delay = base.max(Duration::from_secs_f64(window.edits as f64 / rate));
-            now += delay;
+            took = base.max(Duration::from_secs_f64(window.edits as f64 / rate));
+            now += took;
             window.was_full = true;
-            let late = delay.saturating_sub(Duration::from_millis(2));
-            window.note_answer(late, (delay - base) * u32::from(is_queue_reported), now);
+            let queue_at = |it| (took - base) * u32::from(neck == it);
+            let late = Tempo::Backlog.curable(took.saturating_sub(2 * MS), queue_at(Neck::Links));
+            window.note_answer(late, queue_at(Neck::Applying), now);
         }
-        delay
+        took
+    }
+
+    /// The sizes of a window that is always full, after each of 20 answers that are 400 ms late.
+    fn sizes(tempo: Tempo, queued_ms: u32, on_links_ms: u32) -> [usize; 20] {
+        let (mut now, late) = (Instant::now(), 400 * MS);
+        let mut window = Window::new(now);
+        let curable = tempo.curable(late, on_links_ms * MS);
+        let queued = tempo.curable_queue(queued_ms * MS, late);
+        std::array::from_fn(|_| {
+            now += late;
+            window.note_full();
+            window.note_answer(curable, queued, now);
+            window.edits
+        })
     }
 
     #[test]
@@ -175,8 +218,12 @@ mod tests {
             (40, 100_000.0),
         ] {
             let base = Duration::from_millis(base_ms);
-            for (target, is_reported) in [(QUEUE_TARGET, true), (DELAY_TARGET, false)] {
-                let delay = settled_delay(base, rate, is_reported);
+            for (target, neck) in [
+                (QUEUE_TARGET, Neck::Applying),
+                (DELAY_TARGET, Neck::Links),
+                (DELAY_TARGET, Neck::Unreported),
+            ] {
+                let delay = settled_delay(base, rate, neck);
                 let target = target.max(Duration::from_secs_f64(MIN_EDITS as f64 / rate));
                 assert!(
                     base < delay && delay < (base + target).mul_f64(1.2),
@@ -192,39 +239,25 @@ mod tests {
         let mut window = Window::new(start);
         window.used_edits = FIRST_EDITS + 100;
         assert_eq!(window.room(1, FIRST_EDITS), FIRST_EDITS - 100);
-        window.note_answer(Duration::ZERO, Duration::ZERO, start + PERIOD);
+        window.note_answer(Curable::default(), Duration::ZERO, start + PERIOD);
         assert_eq!(window.room_after(FIRST_EDITS), 0);
-        window.note_answer(Duration::ZERO, Duration::ZERO, start + 2 * PERIOD);
+        window.note_answer(Curable::default(), Duration::ZERO, start + 2 * PERIOD);
         assert_eq!(window.edits, FIRST_EDITS * 9 / 8);
     }
 
     #[test]
-    fn a_stalling_disk_closes_only_the_backlogs_window_and_a_full_link_both() {
-        let (late, quick) = (Duration::from_millis(400), Duration::from_millis(100));
-        let is_closed = |tempo: Tempo, trip| {
-            let start = Instant::now();
-            let mut window = Window::new(start);
-            (1..=4).for_each(|it| {
-                window.note_answer(tempo.curable(late, trip), Duration::ZERO, start + late * it)
-            });
-            window.edits < MIN_EDITS
-        };
-        assert!(!is_closed(Tempo::Live, quick));
-        assert!(is_closed(Tempo::Backlog, quick) && is_closed(Tempo::Live, late));
+    fn a_late_host_holds_the_backlogs_window_at_its_least_and_only_a_full_link_closes_any() {
+        let smallest = |tempo, on_links_ms| sizes(tempo, 0, on_links_ms).into_iter().min();
+        assert!(smallest(Tempo::Live, 100) >= Some(FIRST_EDITS));
+        assert_eq!(smallest(Tempo::Backlog, 100), Some(MIN_EDITS));
+        for tempo in [Tempo::Live, Tempo::Backlog] {
+            assert_eq!(smallest(tempo, 400), Some(LAST_EDITS));
+        }
     }
 
     #[test]
     fn live_edits_get_room_where_every_step_is_slow_and_not_where_they_queue_to_be_applied() {
-        let edits_after = |tempo: Tempo, queued_ms| {
-            let (start, late) = (Instant::now(), Duration::from_millis(400));
-            let (mut window, queued) = (Window::new(start), Duration::from_millis(queued_ms));
-            for it in 1..=20 {
-                window.note_full();
-                let queued = tempo.curable_queue(queued, late);
-                window.note_answer(Duration::ZERO, queued, start + late * it);
-            }
-            window.edits
-        };
+        let edits_after = |tempo, queued_ms| sizes(tempo, queued_ms, 0)[19];
         assert!(edits_after(Tempo::Live, 50) > 4 * FIRST_EDITS);
         assert_eq!(edits_after(Tempo::Live, 300), MIN_EDITS);
         assert_eq!(edits_after(Tempo::Backlog, 50), MIN_EDITS);
@@ -232,9 +265,8 @@ mod tests {
 
     #[test]
     fn a_thin_link_gets_a_short_queue_and_a_disk_that_turns_slow_is_kept_busy() {
-        let thin = settled_delay(Duration::from_millis(1), 500.0, false);
+        let thin = settled_delay(MS, 500.0, Neck::Links);
         assert!(thin < DELAY_TARGET.mul_f64(1.2), "{thin:?}");
-        let base = Duration::from_millis(400);
-        assert!(settled_delay(base, 5_000.0, false) > base);
+        assert!(settled_delay(400 * MS, 5_000.0, Neck::Unreported) > 400 * MS);
     }
 }
