@@ -54,7 +54,8 @@ pub struct Submitter {
 enum Advice {
     None,
     Unsent,
-    Sent,
+    /// It has been told, or is not worth telling.
+    Over,
 }
 
 impl Submitter {
@@ -251,7 +252,7 @@ impl Part for Submitter {
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         if self.advice == Advice::Unsent {
-            self.advice = Advice::Sent;
+            self.advice = Advice::Over;
             return Poll::Ready(ServerMessage::Slow(Beat { token: 0 }).encode().into());
         }
         let Poll::Ready(runs) = self.poll_answers(cx) else {
@@ -265,6 +266,10 @@ impl Part for Submitter {
             return word.map_or(Poll::Pending, |it| Poll::Ready(it.into()));
         };
         self.active = Instant::now();
+        // Its turn is behind it, and what it has left is little. It asks often, so it would use up the advice.
+        if self.sender.has_waited.load(Ordering::Relaxed) {
+            self.advice = Advice::Over;
+        }
         let credit = (self.admission.node.credit.strain).credit(self.sender.credit());
         let answers = ServerMessage::Answers(Answers { runs, credit });
         Poll::Ready(answers.encode().into())

@@ -200,17 +200,24 @@ impl Carriers {
     /// A link like `own` whose node has far fewer of this relay's clients waiting. Each node lets in only its own share
     /// of a storm, and one that has come back has no clients.
     pub(crate) fn much_quicker_than(&self, own: &Carrier) -> Option<Carrier> {
-        let (all, waiting) = (self.all.read(), |it: &Carrier| it.lobby.load(Relaxed));
+        let waiting = |it: &Carrier| it.lobby.load(Relaxed);
+        (self.rival_of(own, waiting)).filter(|it| 2 * waiting(it) + WORTH_A_MOVE <= waiting(own))
+    }
+
+    /// The link like `own` that has the fewest of this relay's clients, if those are fewer.
+    pub(crate) fn emptier_than(&self, own: &Carrier) -> Option<Carrier> {
+        // Each client holds a copy of its carrier.
+        self.rival_of(own, |it| Arc::strong_count(&it.lobby))
+    }
+
+    /// The sound link like `own` that has the least `load`, if that is less.
+    fn rival_of(&self, own: &Carrier, load: impl Fn(&Carrier) -> usize) -> Option<Carrier> {
         let is_rival = |it: &&Carrier| {
-            it.lane == own.lane
-                && 2 * waiting(it) + WORTH_A_MOVE <= waiting(own)
-                && it.is_to_sound_node()
-                && it.is_fit(None)
+            it.lane == own.lane && load(it) < load(own) && it.is_to_sound_node() && it.is_fit(None)
         };
-        all.iter()
-            .filter(is_rival)
-            .min_by_key(|it| waiting(it))
-            .cloned()
+        let all = self.all.read();
+        let rivals = all.iter().filter(is_rival);
+        rivals.min_by_key(|it| load(it)).cloned()
     }
 
     /// The best link for `errand`. Live edits go to their shard's leader, which saves them a hop. If that is

@@ -9,8 +9,10 @@ use futures_util::future::join_all;
 use hearth_core::wire::{Beat, ClientMessage, Follow, Outcome, ServerMessage, Submission, Submit};
 use hearth_core::{Action, Answer, Edit, EditId, Nonce, Wait};
 
+use crate::guests::{until_upstreams, wired};
 use crate::lines::Lines;
 use crate::loss::header_after;
+use crate::reader::connect;
 use crate::support::*;
 
 fn is_busy(outcome: &Outcome) -> bool {
@@ -170,6 +172,28 @@ async fn a_sender_who_is_ahead_of_a_late_node_is_not_told_to_send_again() {
     );
 }
 
+/// Sends one long backlog after another, until it is told to move.
+async fn send_until_told(mut client: Client, owner: Arc<Member>, group: Group) {
+    let mut unanswered = 0;
+    loop {
+        if unanswered == 0 {
+            let backlog = owner.backlog(group, 8, 256);
+            client.send_runs(&backlog).await;
+            unanswered = backlog.len();
+        }
+        client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+        loop {
+            match client.receive().await.unwrap() {
+                ServerMessage::Answers(answers) => unanswered -= answers.runs.len(),
+                ServerMessage::Slow(_) => return,
+                ServerMessage::Pong(_) => break,
+                _ => {}
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_crowd_of_senders_on_one_node_is_told_to_use_the_others() {
     let cluster = Cluster::start(3).await;
@@ -179,27 +203,11 @@ async fn a_crowd_of_senders_on_one_node_is_told_to_use_the_others() {
     let _readers = crowd_of_readers(&cluster, 1, group).await;
     let (owner, mut senders) = (Arc::new(owner), tokio::task::JoinSet::new());
     for _ in 0..200 {
-        let (mut client, owner) = (cluster.connect(1).await, owner.clone());
-        senders.spawn(async move {
-            let mut unanswered = 0;
-            loop {
-                if unanswered == 0 {
-                    let backlog = owner.backlog(group, 8, 256);
-                    client.send_runs(&backlog).await;
-                    unanswered = backlog.len();
-                }
-                client.send(ClientMessage::Ping(Beat { token: 1 })).await;
-                loop {
-                    match client.receive().await.unwrap() {
-                        ServerMessage::Answers(answers) => unanswered -= answers.runs.len(),
-                        ServerMessage::Slow(_) => return,
-                        ServerMessage::Pong(_) => break,
-                        _ => {}
-                    }
-                }
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        });
+        senders.spawn(send_until_told(
+            cluster.connect(1).await,
+            owner.clone(),
+            group,
+        ));
     }
     let mut told = 0;
     let ten_are_told = async || {
@@ -209,6 +217,39 @@ async fn a_crowd_of_senders_on_one_node_is_told_to_use_the_others() {
         (told >= 10).then_some(())
     };
     eventually("ten senders are told to move", ten_are_told).await;
+}
+
+#[tokio::test]
+async fn a_relay_moves_backlog_that_waits_on_one_node_to_those_that_come_back() {
+    let cluster = Cluster::start(3).await;
+    let (mut first, owner) = (cluster.connect(1).await, Member::new());
+    let group = first.found(&owner).await;
+    let _readers = crowd_of_readers(&cluster, 1, group).await;
+    let (relay, wires) = wired(&cluster).await;
+    let let_back =
+        |carries| (wires[1..].iter()).for_each(|it| _ = it.carries.send_replace(carries));
+    let_back(false);
+    until_upstreams(&relay, 1).await;
+    let (owner, mut senders) = (Arc::new(owner), tokio::task::JoinSet::new());
+    for _ in 0..200 {
+        senders.spawn(send_until_told(
+            connect(relay.address()).await,
+            owner.clone(),
+            group,
+        ));
+    }
+    let draining =
+        async |node| cluster.admin(node, "/status").await["admission"]["draining"].as_u64();
+    let is_crowded = async || draining(1).await.filter(|it| *it >= 150);
+    eventually("one node has the crowd", is_crowded).await;
+
+    let_back(true);
+    let have_moved = async || {
+        let moved = *hearth_client::counts::all().get("backlogs_moved_from_a_crowd")?;
+        (moved >= 10 && draining(2).await? > 0 && draining(3).await? > 0).then_some(())
+    };
+    eventually("both others have some of it", have_moved).await;
+    assert!(senders.try_join_next().is_none(), "a client was told");
 }
 
 #[tokio::test]
@@ -376,7 +417,7 @@ async fn backlog_that_waits_is_told_when_another_sender_has_brought_what_it_wait
     for address in [cluster.address(1), relay.address()] {
         let (first, original) = owner.edit(group.id, group.post(b"one"));
         let copy = queued(&owner, group, Some(first), vec![group.post(b"two")]);
-        let mut carrier = crate::reader::connect(address).await;
+        let mut carrier = connect(address).await;
         let waits = async || {
             let outcomes = carrier.submit(std::slice::from_ref(&copy)).await;
             matches!(outcomes[0], Outcome::Answers(_)).then(|| verdicts(&outcomes))
@@ -455,7 +496,7 @@ async fn a_relay_that_is_full_of_backlog_refuses_more_and_closes_no_connection()
     let relay = cluster.relay(&[wire.address]);
     let mut clients = Vec::new();
     for _ in 0..80 {
-        clients.push(crate::reader::connect(relay.address()).await);
+        clients.push(connect(relay.address()).await);
     }
     clients[0].save(&owner.backlog(group, 1, 1)).await;
     // Pings still pass, or the relay would soon take its only node for dead.
