@@ -87,6 +87,11 @@ impl Scheduler {
         self.signs.network_room = room;
     }
 
+    /// Takes the part of the node's cores that the kernel and other programs have lately had. That is not idle.
+    pub fn note_taken(&mut self, part: f64) {
+        self.signs.taken = part;
+    }
+
     /// Fills the accounts up to `now`. `used` gives all the processor time that the node has used, and is not always called.
     pub fn advance(&mut self, now: Duration, used: impl FnOnce() -> Duration) {
         let (then, used_then) = self.filled;
@@ -96,7 +101,7 @@ impl Scheduler {
         }
         self.filled = (now, used());
         let used = self.filled.1.saturating_sub(used_then);
-        (self.signs).note_idle(span, 1.0 - used.div_duration_f64(span) / self.cores);
+        (self.signs).note_used(span, used.div_duration_f64(span) / self.cores);
         self.held_back.take_if(|(_, last)| now > *last + RELIEF);
         for class in Class::ALL {
             let earned_s = self.cores_for(class) * span.as_secs_f64();

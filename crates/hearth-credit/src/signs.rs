@@ -21,6 +21,8 @@ const WAVE_LEAD: Duration = Duration::from_millis(100);
 pub(crate) struct Signs {
     /// The part of the cores that has lately been idle.
     pub(crate) idle: f64,
+    /// The part that has not been the node's to use.
+    pub(crate) taken: f64,
     /// The part of its usual traffic that the network has room for.
     pub(crate) network_room: f64,
     /// When a live edit was last applied.
@@ -35,6 +37,7 @@ impl Default for Signs {
     fn default() -> Self {
         Self {
             idle: 0.0,
+            taken: 0.0,
             network_room: 1.0,
             live: None,
             late: Default::default(),
@@ -44,7 +47,8 @@ impl Default for Signs {
 }
 
 impl Signs {
-    pub(crate) fn note_idle(&mut self, span: Duration, idle: f64) {
+    pub(crate) fn note_used(&mut self, span: Duration, used: f64) {
+        let idle = 1.0 - self.taken - used;
         self.idle += (idle - self.idle) * span.div_duration_f64(MEMORY).min(1.0);
     }
 

@@ -79,6 +79,15 @@ fn every_class_keeps_its_least_share_however_busy_or_late_live_work_is() {
 }
 
 #[test]
+fn beside_a_busy_loop_on_each_core_every_class_has_its_least_share_and_no_more() {
+    for class in Class::ALL {
+        let mut node = Node::new(0.4, Duration::ZERO);
+        node.scheduler.note_taken(0.9);
+        assert_near(node.part(2, pieces(class)), class.terms().least);
+    }
+}
+
+#[test]
 fn no_read_takes_more_than_its_greatest_share_even_of_an_idle_node() {
     for class in [Class::Checks, Class::Reads, Class::Views, Class::Upkeep] {
         let part = Node::new(0.1, Duration::ZERO).part(2, pieces(class));

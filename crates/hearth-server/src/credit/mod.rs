@@ -1,5 +1,8 @@
 //! The node's one [`Scheduler`], with the clocks and the lock that it lacks.
 
+mod neighbours;
+pub(crate) mod ticks;
+
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -8,12 +11,14 @@ use hearth_replica::ShardId;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 
+use self::neighbours::Neighbours;
 use crate::strain::Strain;
 
 /// What each class of work that can wait may do now.
 pub(crate) struct Credit {
     start: Instant,
     scheduler: Mutex<Scheduler>,
+    neighbours: Mutex<Neighbours>,
     /// When each shard last had a live edit, as far as this node has seen.
     live_shards: Mutex<HashMap<ShardId, Instant>>,
     pub(crate) strain: Strain,
@@ -25,6 +30,7 @@ impl Default for Credit {
         Self {
             start: Instant::now(),
             scheduler: Scheduler::new(cores, time_on(ClockId::ProcessCPUTime)).into(),
+            neighbours: Neighbours::new(cores).into(),
             live_shards: Mutex::default(),
             strain: Strain::default(),
         }
@@ -33,7 +39,10 @@ impl Default for Credit {
 
 impl Credit {
     fn current(&self) -> MutexGuard<'_, Scheduler> {
+        // Live edits take the scheduler's lock, so the kernel is not asked under it.
+        let taken = self.neighbours.try_lock().and_then(|mut it| it.look());
         let mut scheduler = self.scheduler.lock();
+        taken.into_iter().for_each(|it| scheduler.note_taken(it));
         scheduler.note_network(self.strain.share());
         scheduler.advance(self.start.elapsed(), || time_on(ClockId::ProcessCPUTime));
         scheduler
