@@ -126,7 +126,8 @@ impl Pace {
         self.spell = Some((going_on.map_or(now, |(since, _)| since), now));
     }
 
-    /// The time that `edits` take up on this node. It has an equal part, or all that others leave.
+    /// The time that `edits` take up on this node. It has an equal part, or what it has been using and an equal part
+    /// of what nobody uses. If each could take all of that, they would take it at the same moment.
     fn cost(&self, edits: usize, is_prompt: bool, now: Instant) -> Duration {
         let limits = self.limits.values().map(|(limit, _)| *limit);
         let age = self.spell.map_or(Duration::ZERO, |(since, _)| now - since);
@@ -135,7 +136,9 @@ impl Pace {
         let all = all.max(if is_prompt { PROMPT_PER_SECOND } else { 0.0 });
         let others = (self.others.values()).filter(|(_, at)| now - *at < DRAINING_LASTS);
         let (nodes, taken) = others.fold((1.0, 0.0), |sum, it| (sum.0 + 1.0, sum.1 + it.0));
-        Duration::from_secs_f64(edits as f64 / f64::max(all / nodes, all - taken))
+        let own = self.passed.1.clamp(0.0, all);
+        let grown = own + (all - own - taken) / nodes;
+        Duration::from_secs_f64(edits as f64 / f64::max(all / nodes, grown))
     }
 }
 
@@ -174,7 +177,6 @@ impl Pacer {
             let mut told = HashMap::default();
             for period in (0..REPEAT_PERIODS).cycle() {
                 tokio::time::sleep(NEWS_PERIOD).await;
-                this.forget(Instant::now());
                 let draining = this.draining(Instant::now());
                 if !draining.is_empty() {
                     let peers = node.peers();
@@ -182,6 +184,7 @@ impl Pacer {
                 }
                 if period == 0 {
                     told.clear();
+                    this.forget(Instant::now());
                 }
                 let mut crowds: Vec<_> = audiences().iter().filter_map(limit_for).collect();
                 crowds.retain(|&(group, limit)| told.insert(group, limit) != Some(limit));
@@ -356,16 +359,20 @@ mod tests {
     }
 
     #[test]
-    fn a_node_has_an_equal_part_of_the_pace_and_what_the_others_leave() {
+    fn a_node_has_an_equal_part_of_the_pace_and_grows_into_what_nobody_uses() {
         let (pacer, now) = at_full_pace();
-        let rates = [6000.0, 3000.0, 1000.0, 0.0].map(|taken| {
+        let rate = |own, taken, at| {
             pacer.hear_draining(NodeId(2), &[(HOT, taken)], now);
-            pacer.0.lock()[&HOT].cost(30_000, false, now).as_secs()
-        });
-        assert_eq!(rates, [10, 10, 6, 5]);
-        pacer.hear_draining(NodeId(2), &[(HOT, 3000.0)], now);
-        let later = now + DRAINING_LASTS;
-        assert_eq!(pacer.0.lock()[&HOT].cost(6000, false, later), SECOND);
+            let mut paces = pacer.0.lock();
+            let pace = paces.get_mut(&HOT).unwrap();
+            pace.passed.1 = own;
+            (30_000.0 / pace.cost(30_000, false, at).as_secs_f64()).round()
+        };
+        // Two that are both idle may not both take it all.
+        assert_eq!([0.0, 6000.0].map(|it| rate(0.0, it, now)), [3000.0; 2]);
+        let growing = [3000.0, 4000.0, 5000.0].map(|it| rate(it, 1000.0, now));
+        assert_eq!(growing, [4000.0, 4500.0, 5000.0]);
+        assert_eq!(rate(0.0, 3000.0, now + DRAINING_LASTS), 6000.0);
     }
 
     #[test]
