@@ -412,10 +412,13 @@ pub struct Located {
 }
 
 /// The shards that a node leads. It is a hint, like [`Located`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shards {
     /// All of them.
     pub led: Vec<Held>,
+    /// The shards that have moved to the node, and whose bodies it is still copying.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub filling: Vec<u32>,
 }
 
 /// One shard, and the nodes that hold it.

@@ -5,7 +5,9 @@
 //! shards that have a leader and all their nodes. Each such move narrows a gap between two nodes, so the moves come to an end.
 //! They begin only once a gap passes a margin, so small changes of load cause none.
 //!
-//! Evening out goes by minutes of load. But when *hot* shards meet on a node, the smaller leaves within seconds.
+//! Evening out goes by minutes of load, and waits for a surge to end. But when *hot* shards are led or read from on
+//! one node, a lead passes within seconds, and in a surge too. That copies nothing, and moves the shard's
+//! [reader](reading_order) with it. To follow a hot shard is no reason to move, since such gains are within the noise.
 //! Leads go by what they cost on each node, so a [slow](super::slowness) one has few, and no hot one that another could take.
 //!
 //! A working replica that is moved away stays on as a *lender*, with no vote, until the others have
@@ -87,7 +89,7 @@ pub struct Outlook {
     pub loads: BTreeMap<ShardId, u64>,
     /// The live edits a second that each shard has kept up for some seconds.
     pub heats: BTreeMap<ShardId, u64>,
-    /// Whether some node has far more to do than usual.
+    /// Whether some node has far more to do than usual, or a crowd's backlog waits there.
     pub surge: bool,
     /// Whether shards have moved since the cluster was last at rest. The margin is then dropped.
     pub is_moving: bool,
@@ -108,12 +110,12 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
     for shard in catalog.given_up() {
         board.release(*shard);
     }
-    while board.part_hot_shards().is_some() {}
+    while board.moves.len() < LEADS && board.pass_hot_lead().is_some() {}
+    while !outlook.surge && board.part_lone_hot_shards().is_some() {}
     if board.is_calm() {
         while board.even_replicas().is_some() {}
         let is_still = |shard: &ShardId| board.is_settled(*shard) || !board.is_whole(*shard);
         if board.moves.is_empty() && outlook.shards.keys().all(is_still) {
-            while board.moves.len() < LEADS && board.pass_hot_lead().is_some() {}
             while board.moves.len() < LEADS && board.even_leaders().is_some() {}
         }
     }
@@ -130,7 +132,17 @@ pub fn balance(catalog: &Catalog, outlook: &Outlook) -> Vec<Change> {
         .collect()
 }
 
+/// Relays read from the replica for which this is least: the next after the leader by number, and the leader last.
+pub fn reading_order(leader: Option<NodeId>, replica: NodeId) -> impl Ord {
+    (Some(replica) <= leader, replica)
+}
+
 impl Outlook {
+    /// Whether a shard is hot now.
+    pub fn is_hot(&self, shard: ShardId) -> bool {
+        self.heats.get(&shard) >= Some(&HOT)
+    }
+
     /// Whether `node` cannot reach some of `others`.
     pub fn is_cut_off(&self, node: NodeId, others: &[NodeId]) -> bool {
         (others.iter())
@@ -183,7 +195,9 @@ struct Share {
     held: u64,
     led: u64,
     heat: u64,
+    /// The heat of the hot shards that it leads, and of those that it leads or is read from.
     led_heat: u64,
+    served_heat: u64,
     arrivals: usize,
 }
 
@@ -234,14 +248,18 @@ impl<'a> Board<'a> {
         let sign = if adds { 1 } else { -1 };
         let weight = sign * self.weights[&shard] as i64;
         let heat = sign * self.heat(shard) as i64;
-        let progress = self.outlook.shards.get(&shard);
+        let hot = heat * i64::from(self.outlook.is_hot(shard));
+        let (progress, reader) = (self.outlook.shards.get(&shard), reader_of(nodes, nodes[0]));
         for node in nodes {
             let share = self.shares.entry(*node).or_default();
             share.held = share.held.saturating_add_signed(weight);
             share.heat = share.heat.saturating_add_signed(heat);
             if *node == nodes[0] {
                 share.led = share.led.saturating_add_signed(weight);
-                share.led_heat = share.led_heat.saturating_add_signed(heat);
+                share.led_heat = share.led_heat.saturating_add_signed(hot);
+            }
+            if [nodes[0], reader].contains(node) {
+                share.served_heat = share.served_heat.saturating_add_signed(hot);
             }
             if progress.is_some_and(|it| !it.voters.contains(node)) {
                 share.arrivals = share.arrivals.saturating_add_signed(sign as isize);
@@ -536,49 +554,37 @@ impl<'a> Board<'a> {
         self.outlook.heats.get(&shard).copied().unwrap_or(0)
     }
 
-    /// Moves a hot shard away from a hotter one, to a node that will then have a quarter less to do than they had.
-    fn part_hot_shards(&mut self) -> Option<()> {
-        let mut hot = Vec::from_iter(
-            self.catalog
-                .placements
-                .keys()
-                .map(|it| (self.heat(*it), *it)),
-        );
-        hot.retain(|(heat, _)| *heat >= HOT);
-        let way_out = |shard: ShardId, from: NodeId| {
-            let (heat, nodes) = (self.heat(shard), self.placed(shard));
-            (hot.iter()).find(|it| **it > (heat, shard) && self.placed(it.1).contains(&from))?;
-            let others = without(nodes, from);
+    /// A shard with one replica has no lead to pass. So a hot one is moved away from a hotter one, to a node that will
+    /// then have a quarter less to do than they had.
+    fn part_lone_hot_shards(&mut self) -> Option<()> {
+        let way_out = |(shard, _, nodes): (ShardId, u64, &[NodeId])| {
+            let (&[from], heat @ HOT..) = (nodes, self.heat(shard)) else {
+                return None;
+            };
+            let mut beside = (self.catalog.placements.iter()).filter(|it| it.1.nodes == nodes);
+            beside.find(|it| (self.heat(*it.0), *it.0) > (heat, shard))?;
             let takers = self.takers.iter().copied().filter(|to| {
                 4 * (self.share(*to).heat + heat) <= 3 * self.share(from).heat
                     && self.share(*to).arrivals < ARRIVALS
-                    && !nodes.contains(to)
                     && !self.outlook.is_cut_off(*to, nodes)
                     && !self.outlook.stand_ins.contains(to)
-                    && self.zone_mates(*to, &others) <= self.zone_mates(from, &others)
             });
-            let to = takers.min_by_key(|to| {
-                let Share { heat, held, .. } = self.share(*to);
-                (heat / HOT, self.excess(*to, &others), held)
-            })?;
-            Some((shard, [others, vec![to]].concat()))
+            let to = takers.min_by_key(|to| (self.share(*to).heat / HOT, self.share(*to).held))?;
+            Some((shard, to))
         };
-        let mut movable = self.movable().filter(|it| self.heat(it.0) >= HOT);
-        // The leader goes last.
-        let (shard, nodes) = movable
-            .find_map(|(shard, _, nodes)| nodes.iter().rev().find_map(|it| way_out(shard, *it)))?;
-        drop(movable);
-        self.place(shard, nodes);
+        let (shard, to) = self.movable().find_map(way_out)?;
+        self.place(shard, vec![to]);
         Some(())
     }
 
-    /// Whether a move would undo the parting of hot shards.
+    /// Whether a move would bring a hot shard to a node that is then hotter than the one that it leaves.
     fn would_heat(&self, shard: ShardId, from: NodeId, to: NodeId) -> bool {
         let heat = self.heat(shard);
         heat >= HOT && self.share(to).heat + heat >= self.share(from).heat
     }
 
-    /// Makes the best move to the lightest node that has one.
+    /// Makes the best move to the lightest node that has one, and if it can, one that gives no node too many
+    /// neighbours. The catalog has no load to even out.
     #[expect(
         clippy::indexing_slicing,
         reason = "a placement has a node, and each shard a weight"
@@ -589,9 +595,11 @@ impl<'a> Board<'a> {
         takers.retain(|node| !self.outlook.stand_ins.contains(node));
         takers.sort_by_key(|node| self.share(*node).held);
         let best_for = |to: NodeId| {
-            let movable = self
-                .movable()
-                .filter(|(.., nodes)| !nodes.contains(&to) && !self.outlook.is_cut_off(to, nodes));
+            let movable = self.movable().filter(|(shard, _, nodes)| {
+                *shard != ShardId::CATALOG
+                    && !nodes.contains(&to)
+                    && !self.outlook.is_cut_off(to, nodes)
+            });
             let all = movable.flat_map(|it| it.2.iter().map(move |from| (it, *from)));
             let worthwhile = all.filter_map(|((shard, weight, nodes), from)| {
                 let gain = gain(self.share(from).held, self.share(to).held, weight, margin)?;
@@ -601,10 +609,13 @@ impl<'a> Board<'a> {
                 let is_harmless = keeps_zones && !self.would_heat(shard, from, to);
                 is_harmless.then_some((excess, gain, from != nodes[0], Reverse(shard), others))
             });
-            let (.., Reverse(shard), others) = worthwhile.max()?;
-            Some((to, shard, [others, vec![to]].concat()))
+            let (Reverse(excess), .., Reverse(shard), others) = worthwhile.max()?;
+            Some((excess, to, shard, [others, vec![to]].concat()))
         };
-        let (to, shard, nodes) = takers.into_iter().find_map(best_for)?;
+        let mut moves = takers.into_iter().filter_map(best_for).peekable();
+        let first = moves.peek()?.clone();
+        let (_, to, shard, nodes) = moves.find(|it| it.0 == 0).unwrap_or(first);
+        drop(moves);
         // Giving to the next lightest meanwhile would mean moving that shard twice.
         (self.share(to).arrivals < ARRIVALS).then(|| self.place(shard, nodes))
     }
@@ -631,34 +642,47 @@ impl<'a> Board<'a> {
         (slowness * led + (slowness - USUAL_PERCENT) * held / LEAD_COST) / USUAL_PERCENT
     }
 
-    /// What the live edits that a node leads would cost it, with so many `more` a second.
-    fn heat_burden(&self, node: NodeId, more: u64) -> u64 {
-        self.catalog.slowness(node) * (self.share(node).led_heat + more)
+    /// How crowded a hot shard would be under `leader`: what hot leads would cost that node, and what leads and
+    /// readers would cost the busier of that node and the reader.
+    fn crowding(&self, shard: ShardId, leader: NodeId) -> (u64, u64) {
+        let (heat, nodes) = (self.heat(shard), self.placed(shard));
+        let first = nodes.first().copied().unwrap_or(leader);
+        let served = |node| {
+            let is_counted = [first, reader_of(nodes, first)].contains(&node);
+            self.catalog.slowness(node)
+                * (self.share(node).served_heat + heat * u64::from(!is_counted))
+        };
+        let led = self.share(leader).led_heat + heat * u64::from(leader != first);
+        (
+            self.catalog.slowness(leader) * led,
+            served(leader).max(served(reader_of(nodes, leader))),
+        )
     }
 
-    /// Passes the lead of a hot shard to a replica that will then have a quarter less to do than its leader had.
+    /// Passes the lead of a hot shard if that takes a quarter off either [crowding](Self::crowding), and adds nothing
+    /// to that of leads. The coolest shard gives way, and to the replica that follows least.
     fn pass_hot_lead(&mut self) -> Option<()> {
-        let worthwhile = self.lead_passes().filter_map(|(shard, _, from, to)| {
-            let (heat, before) = (self.heat(shard), self.heat_burden(from, 0));
-            let after = self.heat_burden(to, heat);
-            (heat >= HOT && 4 * after <= 3 * before).then_some((Reverse(before), after, shard, to))
+        let hot = self.lead_passes().filter(|it| self.outlook.is_hot(it.0));
+        let worthwhile = hot.filter_map(|(shard, _, from, to)| {
+            let (before, after) = (self.crowding(shard, from), self.crowding(shard, to));
+            let is_less = |after: u64, before: u64| 4 * after <= 3 * before;
+            let parts_leads = is_less(after.0, before.0);
+            let cost = (!parts_leads, after, self.share(to).heat, shard, to);
+            (parts_leads || after.0 <= before.0 && is_less(after.1, before.1)).then_some(cost)
         });
         let (.., shard, to) = worthwhile.min()?;
         self.pass_lead(shard, to);
         Some(())
     }
 
+    /// It leaves alone a shard that is nearly hot, which may only just have been parted from another.
     fn even_leaders(&mut self) -> Option<()> {
         let margin = self.margin(|share| share.led);
         let worthwhile = self.lead_passes().filter_map(|(shard, weight, from, to)| {
             let slowness = (self.catalog.slowness(from) + self.catalog.slowness(to)) / 2;
-            let (cost, heat) = (weight * slowness / USUAL_PERCENT, self.heat(shard));
+            let cost = weight * slowness / USUAL_PERCENT;
             let gain = gain(self.burden(from), self.burden(to), cost, margin)?;
-            (heat < HOT || self.heat_burden(to, heat) <= self.heat_burden(from, 0)).then_some((
-                gain,
-                Reverse(shard),
-                to,
-            ))
+            (self.heat(shard) < HOT / 2).then_some((gain, Reverse(shard), to))
         });
         let (_, Reverse(shard), to) = worthwhile.max()?;
         self.pass_lead(shard, to);
@@ -669,6 +693,13 @@ impl<'a> Board<'a> {
 /// How much passing `weight` between two shares lowers the sum of their squares, if it is worth it.
 fn gain(from: u64, to: u64, weight: u64, margin: u64) -> Option<u64> {
     (from > to + weight + margin).then(|| weight * (from - to - weight))
+}
+
+fn reader_of(nodes: &[NodeId], leader: NodeId) -> NodeId {
+    let first = nodes
+        .iter()
+        .min_by_key(|it| reading_order(Some(leader), **it));
+    first.copied().unwrap_or(leader)
 }
 
 fn without(nodes: &[NodeId], node: NodeId) -> Vec<NodeId> {

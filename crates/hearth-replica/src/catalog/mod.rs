@@ -18,7 +18,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use balance::{CALL_OFF_S, Health, Outlook, Progress, balance, is_at_rest};
+pub use balance::{CALL_OFF_S, Health, Outlook, Progress, balance, is_at_rest, reading_order};
 pub use book::{Given, OrderBook};
 pub use folders::FolderName;
 use hearth_core::GroupId;

@@ -1,4 +1,4 @@
-//! Keeping a relay told of the shards that this node leads.
+//! Keeping a relay told of the shards that this node leads, and of those that it should not yet be read from.
 //!
 //! Each node speaks only of its own, so none's work grows with the cluster, and a relay hears of a new leader at once.
 
@@ -9,9 +9,11 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use hearth_core::wire::{ClientMessage, Held, ServerMessage, Shards};
+use hearth_replica::ShardId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::api::{Outgoing, Part};
+use crate::bodies::Bodies;
 use crate::node::Node;
 use crate::read::Caller;
 
@@ -22,23 +24,36 @@ const GATHER: Duration = Duration::from_millis(50);
 
 pub(crate) struct ShardWatch {
     node: Arc<Node>,
+    bodies: Arc<Bodies>,
     caller: Arc<Caller>,
-    lists: Option<BoxStream<'static, Vec<Held>>>,
+    lists: Option<BoxStream<'static, Shards>>,
 }
 
 impl ShardWatch {
-    pub(crate) fn new(node: Arc<Node>, caller: Arc<Caller>) -> Self {
+    pub(crate) fn new(node: Arc<Node>, bodies: Arc<Bodies>, caller: Arc<Caller>) -> Self {
         Self {
             node,
+            bodies,
             caller,
             lists: None,
         }
     }
 }
 
-/// The shards that `node` leads, as soon as they are not those that were `told`, or it is time to repeat them.
-async fn next_list(node: &Node, told: Option<Vec<Held>>) -> Vec<Held> {
-    let (mut routes, due) = (node.watch_routes(), Instant::now() + REPEAT);
+/// The shards that have moved to `node`, and whose caches it has yet to fill.
+fn filling(node: &Node, bodies: &Bodies) -> Vec<u32> {
+    let (catalog, filled) = (node.catalog(), bodies.filled());
+    let moved = (catalog.placements().iter())
+        .filter(|(_, it)| it.version > 0 && it.nodes.contains(&node.id()));
+    let unfilled =
+        moved.filter(|(shard, _)| **shard != ShardId::CATALOG && !filled.contains(shard));
+    unfilled.map(|(shard, _)| shard.0.into()).collect()
+}
+
+/// The lists of `node`, as soon as they are not those that were `told`, or it is time to repeat them.
+async fn next_lists(node: &Node, bodies: &Bodies, told: Option<Shards>) -> Shards {
+    let (mut routes, mut catalogs) = (node.watch_routes(), node.watch_catalog());
+    let due = Instant::now() + REPEAT;
     loop {
         let mut shards = Vec::from_iter(
             (routes.borrow_and_update().iter())
@@ -56,10 +71,15 @@ async fn next_list(node: &Node, told: Option<Vec<Held>>) -> Vec<Held> {
                 .map(held)
                 .filter(|it| !it.nodes.is_empty()),
         );
-        if told.as_ref() != Some(&led) || Instant::now() >= due {
-            return led;
+        let filling = filling(node, bodies);
+        let lists = Shards { led, filling };
+        if told.as_ref() != Some(&lists) || Instant::now() >= due {
+            return lists;
         }
-        timeout_at(due, routes.changed()).await.ok();
+        tokio::select! {
+            _ = timeout_at(due, routes.changed()) => {}
+            _ = catalogs.changed() => {}
+        }
         sleep(GATHER).await;
     }
 }
@@ -69,19 +89,19 @@ impl Part for ShardWatch {
         let ClientMessage::WatchShards(_) = message else {
             return Some(message);
         };
-        let next = |(node, told): (Arc<Node>, _)| async move {
-            let led = next_list(&node, told).await;
-            Some((led.clone(), (node, Some(led))))
+        let next = |(node, bodies, told): (Arc<Node>, Arc<Bodies>, _)| async move {
+            let lists = next_lists(&node, &bodies, told).await;
+            Some((lists.clone(), (node, bodies, Some(lists))))
         };
-        let lists = || stream::unfold((self.node.clone(), None), next).boxed();
+        let lists = || stream::unfold((self.node.clone(), self.bodies.clone(), None), next).boxed();
         self.lists = self.caller.is_vouched().then(lists);
         None
     }
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
         match self.lists.as_mut().map(|it| it.poll_next_unpin(cx)) {
-            Some(Poll::Ready(Some(led))) => {
-                Poll::Ready(ServerMessage::Shards(Shards { led }).encode().into())
+            Some(Poll::Ready(Some(lists))) => {
+                Poll::Ready(ServerMessage::Shards(lists).encode().into())
             }
             _ => Poll::Pending,
         }

@@ -312,7 +312,7 @@ impl Link {
 
     /// The shards that the node leads, whenever it says. That ends with the connection.
     pub(super) fn watch_shards(&self) -> watch::Receiver<Shards> {
-        let (sender, shards) = watch::channel(Shards { led: Vec::new() });
+        let (sender, shards) = watch::channel(Shards::default());
         let mut waiting = self.waiting.lock();
         let asked = self.send(ClientMessage::WatchShards(Beat { token: 0 }));
         waiting.shards = asked.ok().map(|()| sender);

@@ -1,7 +1,7 @@
 //! A relay follows the leads: lateness moves no writer, and takes no read away from the replicas.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hearth_core::wire::ClientMessage;
@@ -125,4 +125,63 @@ async fn a_feed_keeps_to_the_replicas_though_each_has_failed_it() {
         (outside.load(Relaxed) == 0).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_hot_groups_get_different_leaders_and_their_feeds_follow_their_readers() {
+    let (cluster, mut writer, owner, first) = founded(3).await;
+    // Groups fill the four shards in turn, and nodes lead those in turn.
+    for _ in 0..2 {
+        writer.found(&owner).await;
+    }
+    let groups = [first, writer.found(&owner).await];
+    let (follows, mut upstreams) = (Arc::new(Mutex::new(Vec::new())), Vec::new());
+    for node in 1..=3 {
+        let follows = follows.clone();
+        let note = move |it: &ClientMessage| {
+            if let ClientMessage::Follow(follow) = it {
+                follows.lock().unwrap().push((follow.group, node));
+            }
+            false
+        };
+        upstreams.push(sieve(cluster.address(node), note).await);
+    }
+    let relay = cluster.relay(&upstreams);
+    let mut readers = Vec::new();
+    for group in groups {
+        let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+        reader.head().await;
+        readers.push(reader);
+    }
+
+    // The last leader that they had in common, and how many follows had come before that was seen.
+    let mut shared = None;
+    let leaders = eventually("the leads are parted", async || {
+        for (group, reader) in groups.iter().zip(&mut readers) {
+            let mut runs = owner.backlog(*group, 2, 250);
+            runs.iter_mut().for_each(|it| it.backlog = false);
+            let saved = writer.save(&runs).await;
+            reader.reach(*saved.last().unwrap()).await;
+        }
+        let earlier = follows.lock().unwrap().len();
+        let [one, other] = groups.map(|it| it.id);
+        let leaders = [cluster.leader(one).await, cluster.leader(other).await];
+        if leaders[0] == leaders[1] {
+            shared = Some((leaders[0], earlier));
+        }
+        (leaders[0] != leaders[1]).then_some(leaders)
+    })
+    .await;
+
+    // On a stalled machine an election may have parted them, and a feed may have left for any replica.
+    let Some((old, earlier)) = shared else { return };
+    for (group, leader) in groups.iter().zip(leaders).filter(|it| it.1 != old) {
+        eventually("the feed has moved", async || {
+            let follows = follows.lock().unwrap().clone();
+            let last = follows.iter().rposition(|it| it.0 == group.id)?;
+            let is_outdated = cluster.leader(group.id).await != leader;
+            (follows[last].1 == leader % 3 + 1 || last >= earlier || is_outdated).then_some(())
+        })
+        .await;
+    }
 }

@@ -95,6 +95,15 @@ impl World {
         placements.filter(|it| it.nodes[0] == node).count()
     }
 
+    /// A shard's leader and reader.
+    fn roles(&self, shard: ShardId) -> [NodeId; 2] {
+        let nodes = &self.catalog.placements()[&shard].nodes;
+        let reader = nodes
+            .iter()
+            .min_by_key(|it| reading_order(Some(nodes[0]), **it));
+        [nodes[0], *reader.unwrap()]
+    }
+
     /// Runs for so many seconds, in which a command takes each node `took_us`. Says how often a slowness changed.
     fn work(
         &mut self,
@@ -524,22 +533,76 @@ fn uneven_zones_each_get_a_replica_of_every_shard() {
 }
 
 #[test]
-fn the_smaller_of_two_hot_shards_leaves_at_once_but_an_even_heat_moves_nothing() {
+fn hot_leads_part_in_a_surge_with_no_copy_and_stay_while_their_heat_wavers() {
+    let mut start = World::new(&["a", "b", "c"].repeat(3), 3);
+    start.outlook.surge = true;
+    for draw in 0..300 {
+        let hot = [draw % 30, 30 + draw * 7 % 29, 60 + draw * 11 % 28].map(ShardId);
+        let (catalog, outlook) = (start.catalog.clone(), start.outlook.clone());
+        let mut world = World { catalog, outlook };
+        world.outlook.heats = hot.map(|it| (it, 2_000)).into();
+        assert_eq!(world.settle(), 0);
+        let leaders = hot.map(|it| world.roles(it)[0]);
+        assert_eq!(BTreeSet::from(leaders).len(), 3, "{hot:?}");
+        for heats in [
+            [1_600, 2_000, 2_400],
+            [2_400, 1_600, 2_000],
+            [2_000, 2_400, 1_600],
+        ] {
+            world.outlook.heats = hot.into_iter().zip(heats).collect();
+            assert!(world.is_still(), "{hot:?} {heats:?}");
+        }
+    }
+}
+
+#[test]
+fn two_hot_shards_share_no_leader_or_reader_unless_they_share_all_their_nodes() {
+    let start = World::new(&["a", "b", "c"].repeat(3), 3);
+    for other in 1..90 {
+        let (catalog, outlook) = (start.catalog.clone(), start.outlook.clone());
+        let (mut world, hot) = (World { catalog, outlook }, [ShardId(0), ShardId(other)]);
+        world.outlook.surge = true;
+        world.outlook.heats = hot.map(|it| (it, 2_000)).into();
+        world.settle();
+        let nodes = hot
+            .iter()
+            .flat_map(|it| &world.catalog.placements()[it].nodes);
+        let served = hot.iter().flat_map(|it| world.roles(*it));
+        let most = BTreeSet::from_iter(nodes).len().min(4);
+        assert_eq!(BTreeSet::from_iter(served).len(), most, "{other}");
+    }
+}
+
+#[test]
+fn a_hot_shard_with_one_replica_leaves_a_hotter_one_once_the_surge_is_over() {
+    let mut world = World::new(&[""; 2], 1);
+    world.outlook.heats = [(ShardId(0), 2_000), (ShardId(2), 1_400)].into();
+    world.outlook.surge = true;
+    assert!(world.is_still());
+    world.outlook.surge = false;
+    world.settle();
+    assert_eq!([0, 2].map(|it| world.roles(ShardId(it))[0].0), [1, 2]);
+}
+
+#[test]
+fn an_even_heat_moves_nothing() {
     let mut world = World::new(&["a", "b", "c"].repeat(4), 3);
     world.outlook.heats = (0..120).map(|it| (ShardId(it), 2_000)).collect();
     assert!(world.is_still());
+}
 
-    let nodes = |world: &World, shard| world.catalog.placements()[&ShardId(shard)].nodes.clone();
-    let before = nodes(&world, 0);
-    assert!(nodes(&world, 12).iter().all(|it| before.contains(it)));
-    world.outlook.heats = [(ShardId(0), 4_000), (ShardId(12), 1_500)].into();
-    for (surge, copies) in [(true, 3..=3), (false, 0..=3)] {
-        world.outlook.surge = surge;
-        assert!(copies.contains(&world.settle()));
-        assert!(nodes(&world, 0).iter().all(|it| before.contains(it)));
-        assert!(!nodes(&world, 12).iter().any(|it| before.contains(it)));
-        assert!(world.is_in_three_zones());
+#[test]
+fn the_catalog_is_not_copied_for_balance() {
+    let mut world = World::new(&[""; 3], 3);
+    let held = |world: &World| {
+        BTreeSet::from_iter(world.catalog.placements()[&ShardId::CATALOG].nodes.clone())
+    };
+    let before = held(&world);
+    for _ in 0..20 {
+        world.join("");
+        assert!(world.settle() > 0);
     }
+    assert_eq!(held(&world), before);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! A move takes longer than a storm or a catch-up lasts, so those must not count. A shard's load is
 //! therefore the median of its last ten half minutes. Its *heat* counts only live edits, and so can be
-//! the median of the last few seconds.
+//! the median of the last few seconds. It falls more slowly than it rises, or a leader that is overloaded would look cool.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,14 +18,17 @@ use crate::node::Observer;
 
 const WINDOW_S: u64 = 30;
 const WINDOWS: usize = 10;
-/// How many seconds a shard's heat is taken over.
-const HEAT_S: usize = 15;
+/// How many seconds a shard's heat is taken over as it rises, and as it falls.
+const HEATING_S: usize = 5;
+const COOLING_S: usize = 15;
 /// The same for the rate that the operator is shown.
 const RATE_S: usize = 5;
 /// The same for the time that live commands take.
 const EFFORT_S: usize = 3;
 /// A surge is at least this many edits a second, and this many times the usual number.
 const SURGE: (u64, u64) = (10_000, 3);
+/// So is backlog from this many senders at once, however slowly it is let in.
+const SURGE_SENDERS: usize = 16;
 /// It is taken to last this much longer.
 const SURGE_ENDS_S: u64 = 5;
 
@@ -99,8 +102,9 @@ impl Meter {
         }
     }
 
+    /// So many `senders` have backlog unanswered here now.
     #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
-    pub(super) fn end_second(&self) {
+    pub(super) fn end_second(&self, senders: usize) {
         let mut efforts = self.efforts.lock();
         efforts.rotate_right(1);
         efforts[0].clear();
@@ -116,7 +120,7 @@ impl Meter {
         past.ticks.rotate_right(1);
         past.ticks[0] = Ticks::read();
         let live = self.live.iter().map(|it| it.swap(0, Ordering::Relaxed));
-        past.live.truncate(HEAT_S - 1);
+        past.live.truncate(COOLING_S - 1);
         past.live.push_front(live.collect());
         let mut total = 0;
         for (window, edits) in past.windows[0].iter_mut().zip(&self.edits) {
@@ -126,7 +130,7 @@ impl Meter {
         }
         past.totals[past.seconds as usize % RATE_S] = total;
         let usual: u64 = past.loads.iter().map(|(_, load)| load).sum();
-        if total >= SURGE.0.max(SURGE.1 * usual) {
+        if total >= SURGE.0.max(SURGE.1 * usual) || senders >= SURGE_SENDERS {
             past.surge_until_s = past.seconds + SURGE_ENDS_S;
         }
     }
@@ -152,7 +156,13 @@ impl Meter {
     /// The live edits a second of each shard that has any now.
     pub(super) fn heats(&self) -> Vec<(ShardId, u64)> {
         let past = self.past.lock();
-        let heat = |shard| (ShardId(shard), median::<HEAT_S>(&past.live, shard));
+        let heat = |shard| {
+            let rising = median::<HEATING_S>(&past.live, shard);
+            (
+                ShardId(shard),
+                rising.max(median::<COOLING_S>(&past.live, shard)),
+            )
+        };
         (0..MAX_SHARDS).map(heat).filter(|it| it.1 > 0).collect()
     }
 
@@ -173,7 +183,7 @@ mod tests {
         let run = |seconds, edits| {
             for _ in 0..seconds {
                 meter.edits[7].store(edits, Ordering::Relaxed);
-                meter.end_second();
+                meter.end_second(0);
             }
             meter.read()
         };
@@ -184,12 +194,38 @@ mod tests {
     }
 
     #[test]
+    fn backlog_that_waits_is_a_surge_though_none_is_decided() {
+        let meter = Meter::new();
+        let surges = |seconds, senders| {
+            (0..seconds).for_each(|_| meter.end_second(senders));
+            meter.read().1
+        };
+        assert!(!surges(10, 3) && surges(600, 200) && !surges(SURGE_ENDS_S, 0));
+    }
+
+    #[test]
+    fn heat_rises_in_three_seconds_and_outlasts_a_stall() {
+        let meter = Meter::new();
+        let run = |seconds, edits| {
+            for _ in 0..seconds {
+                meter.live[7].store(edits, Ordering::Relaxed);
+                meter.end_second(0);
+            }
+            meter.heats()
+        };
+        let hot = [(ShardId(7), 2_000)];
+        assert_eq!(run(2, 2_000), []);
+        assert_eq!([run(1, 2_000), run(20, 2_000), run(6, 0)], [hot; 3]);
+        assert_eq!(run(2, 0), []);
+    }
+
+    #[test]
     fn the_rate_follows_a_load_within_seconds() {
         let meter = Meter::new();
         for (seconds, edits) in [(RATE_S, 200), (300, 200), (RATE_S, 0)] {
             for _ in 0..seconds {
                 meter.edits[7].store(edits, Ordering::Relaxed);
-                meter.end_second();
+                meter.end_second(0);
             }
             assert_eq!(meter.rate(), edits);
         }

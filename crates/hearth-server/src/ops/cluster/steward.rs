@@ -15,6 +15,7 @@ use super::census::{Census, Laggards, Question, QuestionOnward};
 use super::door::Door;
 use super::load::Meter;
 use crate::Config;
+use crate::admission::Admission;
 use crate::bodies::Bodies;
 use crate::node::{Newcomers, Node, Observer};
 
@@ -50,6 +51,7 @@ impl Steward {
     pub(crate) fn start(
         node: &Arc<Node>,
         bodies: Arc<Bodies>,
+        admission: Arc<Admission>,
         config: &Config,
     ) -> (Arc<Self>, Newcomers) {
         let steward = Arc::new(Self {
@@ -67,7 +69,7 @@ impl Steward {
             let via = via.clone();
             async move { via.peers().ask(to, &Question).await.ok() }
         });
-        tokio::spawn(steward.clone().count_seconds());
+        tokio::spawn(steward.clone().count_seconds(admission));
         tokio::spawn(steward.clone().run());
         tokio::spawn(steward.clone().publish_address());
         (steward.clone(), steward.open_door())
@@ -87,10 +89,10 @@ impl Steward {
     }
 
     /// Time for which this node was itself frozen or cut off counts against no other.
-    async fn count_seconds(self: Arc<Self>) {
+    async fn count_seconds(self: Arc<Self>, admission: Arc<Admission>) {
         loop {
             sleep(SECOND).await;
-            self.meter.end_second();
+            self.meter.end_second(admission.load().draining);
             let is_in_touch = self.node.route(ShardId::CATALOG).leader.is_some();
             let (catalog, linked) = (self.node.catalog(), self.node.peers().linked());
             let away = catalog.nodes().keys();
@@ -167,7 +169,10 @@ impl Steward {
         let is_done = |now: &Arc<Catalog>| !changes.iter().any(|change| now.lacks(change));
         let mut catalogs = self.node.watch_catalog();
         drop(timeout(AMEND_WAIT, catalogs.wait_for(is_done)).await);
-        !changes.is_empty() || is_moving && census.settled() < census.leaders.len()
+        // To part hot shards begins no evening out.
+        let is_hot = |it: &Change| matches!(it, Change::Move(it, ..) if census.outlook.is_hot(*it));
+        !changes.iter().all(is_hot)
+            || is_moving && (!changes.is_empty() || census.settled() < census.leaders.len())
     }
 
     /// Records the folder that `node` runs on now as its own.
