@@ -20,6 +20,7 @@ use super::agenda::command_of;
 use super::alarm::Alarm;
 use super::beat::Beat;
 use super::herald::Herald;
+use super::pool::Supply;
 use super::pressure::{Crowding, Tick};
 use super::proposal::{Origin, Proposal, Proposals, Replies, Succession};
 use super::strangers::{Grant, Strangers};
@@ -72,8 +73,7 @@ pub(super) struct Driver {
     pub(super) node: Arc<Node>,
     pub(super) consensus: Consensus,
     pub(super) jobs: Sender<wal::Job>,
-    /// One for each apply thread. A shard's tasks always go to the same.
-    pub(super) work: Vec<Sender<Vec<Work>>>,
+    pub(super) work: Supply,
     pub(super) herald: Arc<Herald>,
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
@@ -344,29 +344,25 @@ impl Driver {
         Ok(())
     }
 
-    #[expect(clippy::indexing_slicing, reason = "there is a batch for each thread")]
     fn hand_out(&mut self, tasks: Vec<(ShardId, Task)>) {
-        let mut batches: Vec<_> = self.work.iter().map(|_| Vec::new()).collect();
+        if tasks.is_empty() {
+            return;
+        }
         let handed_out = Instant::now();
-        for (shard, task) in tasks {
+        let work = |(shard, task)| {
             let token = match task {
                 Task::Show { token, .. } => token,
                 Task::Read(token) => Some(token),
                 _ => None,
             };
-            let waiter = token.and_then(|token| self.waiters.remove(&token));
-            batches[usize::from(shard.0) % self.work.len()].push(Work {
+            Work {
                 shard,
                 task,
-                waiter,
+                waiter: token.and_then(|token| self.waiters.remove(&token)),
                 handed_out,
-            });
-        }
-        for (applier, batch) in self.work.iter().zip(batches) {
-            if !batch.is_empty() {
-                applier.send(batch).ok();
             }
-        }
+        };
+        self.work.add(tasks.into_iter().map(work).collect());
     }
 
     fn announce(&mut self, events: Vec<Event>) {
