@@ -67,6 +67,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [compact-frames](compact-frames.md): Fewer bytes for each entry
 - [reader-cost](reader-cost.md): What an entry costs a reader
 - [stalled-readers](stalled-readers.md): Readers who stop reading
+- [readers-behind](readers-behind.md): Keeping frames, jumping by time, and sharing views
 - [partial-views](partial-views.md): Views that hold a few pages
 - [attention](attention.md): Summaries for groups that nobody is looking at
 - [resting](resting.md): What a connected server costs while nobody looks

@@ -64,7 +64,7 @@ pub enum Event {
     /// A busy group that nobody is looking at is no longer sent. Its view has only the core, and is stale.
     /// The bodies that it held must be erased, since nothing will tell of their withdrawal.
     SetAside { group: GroupId },
-    /// A view that nobody is looking at has gone without news for so long that it keeps no body, or that has ended.
+    /// A view has gone without news for so long that it keeps no body, or that has ended.
     Doubt { group: GroupId, is_in_doubt: bool },
     /// News of a group that is set aside, which moves no view. `entries` are the host's signed ones that concern the
     /// members who are [held](crate::Client::hold) here.

@@ -41,15 +41,17 @@ pub(crate) enum Class {
     PatientHandshake,
     /// A view.
     View,
-    /// A read of the log for a reader who has fallen out of a feed.
+    /// A read of the log for a reader who has fallen out of a feed, or a view for one to jump to.
     Behind,
+    /// A read of the few entries that a summary has named.
+    Named,
     /// A personal server's question about its own posts or texts, which no reader waits for.
     Chore,
     /// Work for which nobody waits.
     Upkeep,
 }
 
-const CLASSES: usize = 11;
+const CLASSES: usize = 12;
 /// More would only take turns on the cores that live edits leave.
 const CORES_PER_COMMON_THREAD: usize = 4;
 
@@ -88,6 +90,7 @@ const SHARES: [Share; CLASSES] = {
         share(Class::PatientHandshake, 1, true, Some(Account::Greetings)),
         share(Class::View, 1, true, Some(Account::Views)),
         share(Class::Behind, 3, false, Some(Account::Checks)),
+        share(Class::Named, 3, false, Some(Account::Checks)),
         share(Class::Chore, 2, false, Some(Account::Reads)),
         share(Class::Upkeep, 3, false, Some(Account::Upkeep)),
     ]

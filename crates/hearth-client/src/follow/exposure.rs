@@ -1,13 +1,16 @@
-//! For how long a view that nobody is looking at may keep its bodies without news.
+//! For how long a view may go without news.
 //!
-//! A retracted text must leave a personal server's disk within 30 seconds. A server that does not bring the view to a
-//! confirmed head may be holding one back, be it only for want of time. So the bodies go, and a look fetches them again.
+//! A retracted text must leave the screen, and a personal server's disk, within 30 seconds. A server that does not bring the
+//! view to a confirmed head may be holding one back, be it only for want of time. So a view that is watched first tries to
+//! jump. As a last resort the bodies go, and are fetched again once it is fresh.
 //!
 //! Bodies are kept for reading offline and during an outage, and each of those needs evidence: no server's machine is
 //! in reach, or a server says that it is cut off. Silence, a late greeting and a failed poll are evidence of neither.
 
 use hearth_core::limits::FRESH_MS;
 
+/// A view that is behind jumps after this long. That leaves time for a second try, and most catch up sooner.
+const JUMP_MS: u64 = 20_000;
 /// The bodies go after this long, which leaves time to erase them from the disk.
 const LIMIT_MS: u64 = 26_000;
 /// The least time between two counts.
@@ -37,8 +40,13 @@ impl Exposure {
         self.ms >= LIMIT_MS
     }
 
-    /// How soon after a count it may be over, unless it is.
+    pub(super) fn is_nearly_over(&self) -> bool {
+        self.ms >= JUMP_MS
+    }
+
+    /// How soon after a count it may come to be nearly over, or over, unless it is.
     pub(super) fn left_ms(&self) -> Option<u64> {
-        (!self.is_over()).then(|| (LIMIT_MS - self.ms).max(STEP_MS))
+        let next_ms = [JUMP_MS, LIMIT_MS].into_iter().find(|it| *it > self.ms)?;
+        Some((next_ms - self.ms).max(STEP_MS))
     }
 }

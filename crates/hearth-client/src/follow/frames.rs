@@ -316,7 +316,10 @@ impl Follower {
                 self.attention.note_head(session.now_ms, head.seq, members);
                 if self.view.seq >= head.seq {
                     self.setbacks = 0;
-                } else if !self.replaying && head.seq - self.view.seq > self.options.jump_entries {
+                    return;
+                }
+                self.freshness.behind_ms.get_or_insert(session.now_ms);
+                if !self.replaying && head.seq - self.view.seq > self.options.jump_entries {
                     self.reload(session, Reload::Behind);
                 }
             }

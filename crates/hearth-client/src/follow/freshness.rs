@@ -48,6 +48,8 @@ pub(super) struct Freshness {
     tickets: Option<(u64, u64)>,
     /// The ticket of a caller who waits for whichever head comes next.
     pub(super) expected: Option<u64>,
+    /// Since when there has always been a head that it was told, and had yet to reach.
+    pub(super) behind_ms: Option<u64>,
 }
 
 impl Freshness {
@@ -180,6 +182,8 @@ impl Freshness {
         let place = self.probes.iter().rposition(is_reached)?;
         let Probe { token, sent_ms, .. } = *self.probes.get(place)?;
         self.probes.drain(..=place);
+        self.behind_ms
+            .take_if(|_| self.probes.iter().all(|it| it.head.is_none()));
         (self.fresh_until_ms, self.fresh_by) = (sent_ms + limits::FRESH_MS, token);
         let expected = self.expected.take_if(|ticket| *ticket <= token);
         let Some((_, highest)) = self.tickets.filter(|(lowest, _)| *lowest <= token) else {
@@ -198,7 +202,7 @@ impl Freshness {
     /// What the heads so far say no longer holds for this view.
     pub(super) fn revoke(&mut self) {
         self.probes.clear();
-        (self.probe_ms, self.fresh_until_ms) = (0, 0);
+        (self.probe_ms, self.fresh_until_ms, self.behind_ms) = (0, 0, None);
     }
 
     /// Whether the view has yet to reach a head that it was told.

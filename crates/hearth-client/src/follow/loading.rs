@@ -132,6 +132,10 @@ impl Loading {
 impl Follower {
     pub(super) fn reload(&mut self, session: &mut Session, why: Reload) {
         if why == Reload::Behind {
+            // A call for more pages may be waiting with a storm's views.
+            if self.options.frames && self.loading.is_settled() {
+                self.loading.call = None;
+            }
             self.loading.reload.get_or_insert(why);
             return;
         }
@@ -192,6 +196,12 @@ impl Follower {
         }
     }
 
+    /// Whether the view is to jump past frames. It then asks for nothing of its own, so that a relay can give one reply
+    /// to all who jump, and a probe makes it fresh.
+    fn is_jumping(&self) -> bool {
+        self.options.frames && self.loading.reload == Some(Reload::Behind)
+    }
+
     /// The group has left the line for views.
     pub(crate) fn take_turn(&mut self) {
         self.loading.is_in_line = false;
@@ -201,7 +211,9 @@ impl Follower {
         if self.loading.call.is_some() || session.now_ms < self.loading.again_ms {
             return;
         }
-        let is_awaited = self.freshness.is_requested() || self.loading.has_wishes();
+        let is_awaited = self.freshness.is_requested()
+            || self.loading.has_wishes()
+            || self.is_too_late(session.now_ms);
         if self.loading.reload.is_some() && !is_awaited && !session.views.has_room(session.now_ms) {
             if !std::mem::replace(&mut self.loading.is_in_line, true) {
                 session.views.join(self.view.group);
@@ -245,7 +257,7 @@ impl Follower {
         let mut nonce = None;
         if let Purpose::Place(_) = purpose {
             session.views.note_asked(token);
-            nonce = Some(session.nonces.for_views(token, session.now_ms));
+            nonce = (!self.is_jumping()).then(|| session.nonces.for_views(token, session.now_ms));
         }
         // With frames, a view that comes stale is made fresh by a probe.
         if nonce.is_some() && !self.options.frames {
@@ -298,6 +310,9 @@ impl Follower {
         if self.is_aside() && !self.loading.is_settled() {
             let channels = self.view.core().map_or(0, |it| it.channels.len());
             self.loading.wanted = Vec::from_iter((0..channels as ChannelNo).map(PageKey::Count));
+        }
+        if self.is_jumping() {
+            return Some((Purpose::Place(Reload::Behind), vec![PageKey::Core]));
         }
         let (loading, view) = (&mut self.loading, &self.view);
         let wanted = loading.wanted.iter().copied().take(CALL_PAGES);
@@ -404,7 +419,9 @@ impl Follower {
         if core.and_then(|core| core.host) != Some(self.host(session)) {
             return Err(Invalid::Mismatch("the host that the group names"));
         }
-        let is_near = self.options.frames && seq <= self.view.seq + self.options.jump_entries;
+        let is_worth_it =
+            self.is_too_late(session.now_ms) || seq > self.view.seq + self.options.jump_entries;
+        let is_near = self.options.frames && !is_worth_it;
         // Only this reply's word lets the number fall.
         let why = match (proven.epoch, self.view.epoch) {
             (Some(epoch), Some(ours)) if epoch > ours => Reload::Epoch,
@@ -416,7 +433,7 @@ impl Follower {
                 self.loading.reload = None;
                 return Ok(());
             }
-            _ if seq < self.view.seq => {
+            _ if seq < self.view.seq + Seq::from(self.is_jumping()) => {
                 count!("views_wasted.behind");
                 self.loading.again_ms = session.now_ms + BEHIND_MS;
                 self.unavailable |= !self.options.frames;

@@ -68,10 +68,18 @@ fn no_false_head_makes_a_view_fresh_by_probe_or_by_poll() {
 
             let then = world.host.clone();
             let (old, seq) = (then.prove_head(last_nonce(&world)).unwrap(), then.head());
+            let old_view = world.host.reply(&Call::GetView(call::GetView {
+                group: world.host.group,
+                keys: vec![hearth_core::PageKey::Core],
+                newest: Vec::new(),
+                bodies: 0,
+                nonce: None,
+            }));
             world.host.write("ann", Action::Retract { post });
             world.meddler = Box::new(move |message| {
                 match message {
                     ServerMessage::Frame(_) => return false,
+                    ServerMessage::Reply(it) => it.reply = old_view.clone(),
                     ServerMessage::Head(it) => {
                         (it.seq, it.proof) = (seq, lie(it.proof.take(), &old))
                     }

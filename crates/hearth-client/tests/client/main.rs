@@ -1,5 +1,6 @@
 //! The real client against a simple host in memory, in virtual time.
 
+mod behind;
 mod bodies;
 mod compact;
 mod freshness;

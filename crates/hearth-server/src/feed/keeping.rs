@@ -1,7 +1,8 @@
 //! For how long a feed keeps frames and texts.
 //!
 //! A node has the log, and keeps frames only for readers who are a little behind. A relay keeps ten minutes of a
-//! quiet group, so that a client who returns costs the nodes nothing.
+//! quiet group, so that a client who returns costs the nodes nothing. It keeps half a minute of a busy one, so that a reader
+//! who moves or stalls waits for no node for as long as they can still be told of a retraction in time.
 //!
 //! Safety: a text must be gone within 30 seconds of its retraction or purge. A feed that is confirmed has heard of
 //! every retraction but the last 25 seconds'. A purge is no entry: it closes the feeds at the nodes, and then
@@ -12,11 +13,11 @@
 
 use std::time::{Duration, Instant};
 
-/// How long a frame is kept after a reader last took it: enough for one to move here from a server
+/// How long a node keeps a frame after a reader last took it: enough for one to move here from a server
 /// that died. So a crowd that falls behind together is still served from memory, where it would
 /// otherwise turn to the nodes for the log and for every body, and never catch up.
 pub(super) const KEEP: Duration = Duration::from_secs(6);
-/// How long a node or a busy feed keeps a frame at most, and any feed a text that it might not hear the end of.
+/// How long a relay keeps a busy group's frame, a node any at most, and any feed a text that it might not hear the end of.
 pub(super) const KEEP_AT_MOST: Duration = Duration::from_secs(30);
 /// How long a relay keeps the frames and texts of a quiet group.
 pub(super) const KEEP_QUIET: Duration = Duration::from_secs(600);

@@ -18,6 +18,8 @@ mod vigil;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -92,6 +94,8 @@ pub(crate) struct Upstream {
     dial_wait: Patience,
     /// While it is within reach, the node that its last greeting named, or none if it is a relay.
     greeted: Mutex<Option<Option<u16>>>,
+    /// Whether its machine left the last knock unaccepted. One that accepts and never greets may be only late.
+    is_shut: AtomicBool,
 }
 
 #[derive(Default)]
@@ -128,6 +132,7 @@ impl Upstream {
             vigil: Arc::default(),
             dial_wait: Patience::new(DIAL_WAIT),
             greeted: Mutex::new(None),
+            is_shut: false.into(),
         })
     }
 
@@ -177,13 +182,17 @@ impl Upstream {
                 continue;
             }
             knocked = Instant::now();
-            if self.has_greeted()
-                && (timeout(KNOCK.1, self.network.knock(&self.address)).await).is_err()
-                && self.vigil.heard() < knocked
-            {
+            let answer = timeout(KNOCK.1, self.network.knock(&self.address)).await;
+            (self.is_shut).store(!matches!(answer, Ok(Ok(()))), Relaxed);
+            if answer.is_err() && self.has_greeted() && self.vigil.heard() < knocked {
                 self.vigil.give_up();
             }
         }
+    }
+
+    /// Whether it has no link, and nothing at its address takes a connection.
+    fn is_absent(&self) -> bool {
+        self.is_shut.load(Relaxed) && !self.has_greeted()
     }
 
     /// Refuses what a key has signed that this server knows to be replaced.
@@ -217,6 +226,7 @@ impl Upstream {
         let cause = match dialled {
             Ok((socket, hello)) => {
                 self.vigil.hear();
+                self.is_shut.store(false, Relaxed);
                 *self.greeted.lock() = Some(hello.node);
                 return Ok((socket, hello));
             }
@@ -314,7 +324,7 @@ impl Upstream {
         call: &Call,
         line: Line<'_>,
     ) -> Result<Option<(Arc<()>, SemaphorePermit<'_>)>, Problem> {
-        if !matches!(call, Call::GetView(_)) {
+        if Kind::of(call, false) != Kind::View {
             return Ok(None);
         }
         let viewer = self.viewers.clone();
@@ -326,6 +336,7 @@ impl Upstream {
     pub(crate) async fn call(&self, call: Call, asker: &Asker) -> Result<Reply, Problem> {
         let lane = match Kind::of(&call, matches!(asker, Asker::Operator)) {
             Kind::View => Lane::Views,
+            Kind::Jump => Lane::Behind,
             Kind::Bodies => Lane::Bodies,
             Kind::Check => Lane::Checks,
             Kind::Quick | Kind::Chore | Kind::Other => Lane::Calls,

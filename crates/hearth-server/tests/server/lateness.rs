@@ -166,6 +166,31 @@ async fn an_outage_is_reported_to_a_client_that_only_polls() {
     }
 }
 
+/// Every client then keeps its texts. A watching one probes, and is told of its own group.
+#[tokio::test]
+async fn a_relay_reports_an_outage_when_most_of_its_nodes_are_down_and_when_all_are() {
+    for dead in [2, 3] {
+        let (mut cluster, _, _, group) = founded(3).await;
+        let relay = cluster.relay(&[1, 2, 3].map(|it| cluster.address(it)));
+        let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+        reader.head().await;
+        (1..=dead).for_each(|node| cluster.kill(node));
+        eventually("it says that it cannot serve the group", async || {
+            reader.send_probe(1).await;
+            let client = &mut reader.client;
+            client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+            loop {
+                match client.receive_any().await.unwrap() {
+                    ServerMessage::Unserved(it) if it.group == group.id => return Some(()),
+                    ServerMessage::Pong(_) => return None,
+                    _ => {}
+                }
+            }
+        })
+        .await;
+    }
+}
+
 /// A client that is told of an outage keeps its texts, though they may have been retracted.
 #[tokio::test]
 async fn a_sound_host_reports_no_outage_and_sends_nobody_away() {

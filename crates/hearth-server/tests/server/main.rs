@@ -4,6 +4,7 @@ mod access;
 mod admin;
 mod bad_input;
 mod barring;
+mod behind;
 mod bodies;
 mod calls;
 mod client;

@@ -16,6 +16,7 @@ use hearth_server::relay::Relay;
 use tokio::time::timeout;
 
 use crate::access::two_devices;
+use crate::behind::jump;
 use crate::feeds::founded;
 use crate::loss::{key_with_serial, lose_entries, start_epoch, waive};
 use crate::reader::{QUIET, Reader, after, connect};
@@ -154,13 +155,14 @@ impl Mirrored {
                     client.call(find(group, post), by).await.err(),
                     client.call(summary(group, outsider), by).await.err(),
                     client.call(witnessed(group, &[1]), by).await.err(),
+                    client.call(jump(group), by).await.err(),
                 ];
                 let mut reader =
                     Reader::as_member(relay.address(), after(group, 0), outsider).await;
                 let ended = reader.end().await;
                 assert_eq!(reader.cursor, 0);
                 let code_of = |it: Option<Problem>| it.expect("it is refused").error;
-                (problems.map(code_of) == [code; 4] && ended.error == code).then_some(())
+                (problems.map(code_of) == [code; 5] && ended.error == code).then_some(())
             })
             .await;
         }

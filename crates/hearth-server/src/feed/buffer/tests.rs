@@ -247,6 +247,22 @@ fn frames_stay_for_a_reader_who_is_behind_but_not_for_one_who_has_stopped() {
 }
 
 #[test]
+fn a_relay_keeps_a_busy_groups_frames_for_half_a_minute_though_nobody_takes_them() {
+    let (mut buffer, start) = (Buffer::new(0, true, None), Instant::now());
+    buffer.keeping.is_relay = true;
+    let log = vec![post(); 1000];
+    let frame = sealed(&log, 1..=1000);
+    let count = 2 * QUIET_BYTES / crate::feed::shared::size_bytes_of(&frame);
+    for last in 1..=count as Seq {
+        buffer.push(SharedFrame::new(frame.clone(), None, last, start), &[]);
+    }
+    buffer.trim(usize::MAX, start + KEEP_AT_MOST - Duration::from_secs(1));
+    assert_eq!(buffer.base(), 0);
+    buffer.trim(usize::MAX, start + KEEP_AT_MOST);
+    assert!(buffer.base() > 0 && buffer.size_bytes() <= QUIET_BYTES);
+}
+
+#[test]
 fn a_revision_takes_the_earlier_version_out_of_a_waiting_frame() {
     let (cid, size) = (Cid::of(BODY), BODY.len() as u32);
     let revised = hearth_core::log::entry::Revised {

@@ -44,6 +44,9 @@ impl Feed {
             Call::GetWitnessed(get) if get.seqs.len() <= limits::CALL_ITEMS => {
                 self.witnessed(caller, pass, get).await
             }
+            Call::GetView(get) if get.is_jump() && !caller.is_vouched() => {
+                self.jump(caller, pass, get).await
+            }
             _ => None,
         }
     }

@@ -8,6 +8,7 @@
 //! | For the entries that a summary names | A read of the log that waits for no majority |
 //! | For the run of a retraction | One call for all the [`witnesses`] |
 //! | For a signed summary | One of the [`batches`] that a node signs |
+//! | For a view, being too far behind | One call for all the [`jumps`] |
 //!
 //! Whatever the mirror is not sure of goes to a node.
 
@@ -15,6 +16,7 @@ mod admission;
 mod answers;
 mod batches;
 mod headers;
+mod jumps;
 mod recent;
 mod witnesses;
 
@@ -39,6 +41,7 @@ pub(super) struct Mirror {
     posts: RwLock<Recent<EditId, FoundPost, POSTS>>,
     headers: Mutex<Headers>,
     summaries: batches::Batches,
+    jumps: jumps::Jumps,
     witnesses: Rounds<witnesses::Round, Vec<Seq>>,
 }
 
@@ -47,6 +50,7 @@ impl Mirror {
         Self {
             roster: RwLock::default(),
             fetches: Rounds::new(runtime.clone()),
+            jumps: Rounds::new(runtime.clone()),
             witnesses: Rounds::new(runtime),
             posts: RwLock::default(),
             headers: Mutex::default(),
