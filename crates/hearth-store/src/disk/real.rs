@@ -117,9 +117,16 @@ impl File for fs::File {
 
     #[cfg(target_os = "linux")]
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        let (size_bytes, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
-        rustix::io::preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags)
-            == Ok(size_bytes)
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        const TMPFS: rustix::fs::FsWord = 0x0102_1994;
+        let size_bytes = buffer.len();
+        let mut read = |flags| preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, flags);
+        let is_memory = || rustix::fs::fstatfs(self).is_ok_and(|it| it.f_type == TMPFS);
+        match read(ReadWriteFlags::NOWAIT) {
+            // It lacks the flag, and has no device to wait for.
+            Err(Errno::OPNOTSUPP) if is_memory() => read(ReadWriteFlags::empty()) == Ok(size_bytes),
+            outcome => outcome == Ok(size_bytes),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
