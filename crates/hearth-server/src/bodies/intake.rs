@@ -3,13 +3,13 @@
 //! Applying an entry does at once what a [sweep](super::sweep) would do later, and moves the mark
 //! past it. So a replica that keeps up never reads its log again for its bodies' sake.
 
-use hearth_core::{Blob, EditId, Effect, Entry, GroupId, Seq};
+use hearth_core::{Blob, EditId, Effect, Entry, GroupId, Record, Seq};
 use hearth_replica::machine::Applied;
 use hearth_store::bodies::{Label, ShelfMemory};
 use parking_lot::MutexGuard;
 
 use super::hooks::Follower;
-use super::marks::GroupMark;
+use super::marks::{GroupMark, Seqs};
 use super::parcels::Kind;
 use super::pins::Pins;
 use super::transit::Waiting;
@@ -89,11 +89,12 @@ impl Bodies {
     /// Caches records and parts that did not come with their entries, if each is of its post's current
     /// version. Says whether none of those was left out.
     pub(super) fn refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> bool {
-        self.try_refill(origin, bodies) == Some(true)
+        self.fill_holes(origin, bodies).is_some()
     }
 
+    /// The same. Unless any was left out, it gives the entries that are known to call for nothing more.
     #[expect(clippy::indexing_slicing, reason = "there is one for each kind")]
-    fn try_refill(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> Option<bool> {
+    pub(super) fn fill_holes(&self, origin: Origin, bodies: &[(Shown, Blob)]) -> Option<Seqs> {
         let (ward, group) = (self.ward(origin.shard), origin.group);
         let tickets = ward.shelves().map(|shelf| shelf.ticket());
         let (marked, is_level) = {
@@ -106,7 +107,7 @@ impl Bodies {
         let is_sound = is_level || self.node.route(origin.shard).answers;
         (is_sound && head >= marked && self.is_in(origin.epoch) && !self.has_left())
             .then_some(())?;
-        let mut is_whole = true;
+        let (mut is_whole, mut filled) = (true, Seqs::new());
         for ((shown, body), now) in bodies.iter().zip(posts) {
             let is_current = |(_, it): &(_, Shown)| it.version == shown.version;
             let Some((seq, _)) = now.and_then(|it| it.kept).filter(is_current) else {
@@ -130,14 +131,19 @@ impl Bodies {
                 continue;
             }
             self.unwritten.note(body);
-            if shown.part.is_none() && parts::may_have(&ward.parts, &uri.post) {
-                marks.of(group).unswept.insert(seq);
+            let (mark, is_record) = (marks.of(group), shown.part.is_none());
+            if is_record && parts::may_have(&ward.parts, &uri.post) {
+                mark.unswept.insert(seq);
                 ward.to_sweep.notify_one();
             }
-            marks.of(group).ask_again(seq);
+            if is_record && Record::parts_of(body).is_empty() {
+                mark.holes.remove(seq);
+                filled.insert(seq);
+            }
+            mark.ask_again(seq);
             marks.gains.add(group, seq);
         }
-        Some(is_whole)
+        is_whole.then_some(filled)
     }
 }
 

@@ -55,6 +55,15 @@ pub(super) struct Mended {
     pub(super) lacks_room: bool,
 }
 
+/// What has come of borrowing.
+#[derive(Default)]
+struct Borrowed {
+    /// The bodies that no fellow had.
+    unfound: HashSet<BodyRef>,
+    /// The entries that need not be compared again.
+    filled: Seqs,
+}
+
 struct Mender {
     bodies: Arc<Bodies>,
     ward: Arc<Ward>,
@@ -267,11 +276,7 @@ impl Mender {
             let seqs = Seqs::from_iter(due.iter().rev().take(STEP_ENTRIES));
             due -= &seqs;
             self.ward.marks_in(round)?.of(group).unasked -= &seqs;
-            if self
-                .fill(round, group, Vec::from_iter(&seqs))
-                .await
-                .is_none()
-            {
+            if self.fill(round, group, seqs.clone()).await.is_none() {
                 self.ward.marks_in(round)?.of(group).unasked |= seqs;
                 return None;
             }
@@ -281,32 +286,35 @@ impl Mender {
 
     /// Goes on until the posts of these entries lack nothing that a fellow has. A record names further
     /// parts, and a revision meanwhile has those that were borrowed for the version before it refused.
-    async fn fill(&mut self, round: u64, group: GroupId, seqs: Vec<Seq>) -> Option<()> {
+    async fn fill(&mut self, round: u64, group: GroupId, mut seqs: Seqs) -> Option<()> {
         let origin = self.bodies.origin(self.ward.shard, group);
         let (mut asked, mut unfound) = (HashSet::default(), HashSet::default());
-        loop {
-            let (ward, seqs) = (self.ward.clone(), seqs.clone());
-            let compare = move |this: &Bodies| this.compare(&ward, round, group, &seqs);
+        while !seqs.is_empty() {
+            let (ward, due) = (self.ward.clone(), Vec::from_iter(&seqs));
+            let compare = move |this: &Bodies| this.compare(&ward, round, group, &due);
             let mut lacking = self.bodies.read(Line::Upkeep, compare).await.ok()??.lacking;
             lacking.retain(|(_, it)| {
                 !unfound.contains(&it.reference)
                     && asked.insert((it.version, it.reference, it.part))
             });
             if lacking.is_empty() {
-                return Some(());
+                break;
             }
-            unfound.extend(self.borrow_all(round, origin, lacking).await?);
+            let borrowed = self.borrow_all(round, origin, lacking).await?;
+            unfound.extend(borrowed.unfound);
+            seqs -= borrowed.filled;
         }
+        Some(())
     }
 
-    /// Borrows in batches, and names what no fellow had.
+    /// Borrows in batches.
     async fn borrow_all(
         &mut self,
         round: u64,
         origin: Origin,
         lacking: Vec<(Seq, Shown)>,
-    ) -> Option<Vec<BodyRef>> {
-        let (bodies, mut unfound) = (self.bodies.clone(), Vec::new());
+    ) -> Option<Borrowed> {
+        let (bodies, mut all) = (self.bodies.clone(), Borrowed::default());
         let mut lacking = lacking.into_iter().peekable();
         while lacking.peek().is_some() {
             let (mut batch, mut size_bytes) = (Vec::new(), 0);
@@ -315,9 +323,11 @@ impl Mender {
                 batch.push((seq, shown));
             }
             let _turn = bodies.borrowing.acquire().await.ok()?;
-            unfound.extend(self.borrow(round, origin, batch).await?);
+            let borrowed = self.borrow(round, origin, batch).await?;
+            all.unfound.extend(borrowed.unfound);
+            all.filled |= borrowed.filled;
         }
-        Some(unfound)
+        Some(all)
     }
 
     /// Caches those of `wanted` that their owners supply. Nobody is asked for a body that is withheld.
@@ -339,13 +349,13 @@ impl Mender {
         Some(())
     }
 
-    /// Caches those of `lacking` that wait here in transit, or that any fellow has, and names the others.
+    /// Caches those of `lacking` that wait here in transit, or that any fellow has.
     async fn borrow(
         &mut self,
         round: u64,
         origin: Origin,
         mut lacking: Vec<(Seq, Shown)>,
-    ) -> Option<HashSet<BodyRef>> {
+    ) -> Option<Borrowed> {
         let seq = lacking.iter().map(|(seq, _)| *seq).max()?;
         let mut wanted = Vec::from_iter(lacking.iter().map(|(_, shown)| *shown));
         let mut found = self.bodies.waiting(&mut wanted);
@@ -359,8 +369,8 @@ impl Mender {
                 None => _ = self.present.remove(&node),
             }
         }
-        let left = HashSet::from_iter(wanted.iter().map(|it| it.reference));
-        lacking.retain(|(_, shown)| left.contains(&shown.reference));
+        let unfound = HashSet::from_iter(wanted.iter().map(|it| it.reference));
+        lacking.retain(|(_, shown)| unfound.contains(&shown.reference));
         for node in Vec::from_iter(self.present.keys().copied()) {
             let asked = (self.bodies).borrow_pins(node, (&self.ward, origin.group), &lacking);
             if asked.await.is_none() {
@@ -376,12 +386,14 @@ impl Mender {
             self.forgone.add(round, origin.group, evicted.await);
         }
         if found.is_empty() {
-            return Some(left);
+            let filled = Seqs::new();
+            return Some(Borrowed { unfound, filled });
         }
         // The lender may have missed a retraction too.
         self.confirm().await?;
         count!("bodies_mended", found.len());
-        let refill = move |this: &Bodies| this.refill(origin, &found);
-        (self.bodies.read(Line::Upkeep, refill).await.ok()?).then_some(left)
+        let refill = move |this: &Bodies| this.fill_holes(origin, &found);
+        let filled = self.bodies.read(Line::Upkeep, refill).await.ok()??;
+        Some(Borrowed { unfound, filled })
     }
 }
