@@ -1,7 +1,7 @@
 //! A log's root at an earlier number, without reading the same entries for every client that shows one.
 //!
 //! The head's tree has only a few large subtrees, so that root may need most of the log. The trees
-//! on the way are kept. Each is filed under the root of the head's subtrees that cover it, which names its entries
+//! on the way are kept, and so is the last. Each is filed under the root of the head's subtrees that cover it, which names its entries
 //! whatever the group or epoch. So a log that has been replaced finds none of the old one's.
 
 use hearth_core::proof::LogTree;
@@ -36,8 +36,9 @@ impl Milestones {
             .map_or(0, |it| 1 << it);
         let cover = head.clone().shared_with(shared.seq() + next_size);
         let (name, covered) = (cover.root(), cover.seq());
-        let mut steps = (shared.seq() / STEP + 1..=seq.min(covered) / STEP).rev();
-        let nearest = steps.find_map(|it| self.0.get(&(name, it * STEP)));
+        let steps = (shared.seq() / STEP + 1..=seq.min(covered) / STEP).rev();
+        let mut places = [seq].into_iter().chain(steps.map(|it| it * STEP));
+        let nearest = places.find_map(|at| self.0.get(&(name, at)));
         // A "no" halts the host, so that is never said on the cache's word.
         for mut tree in nearest.into_iter().chain([shared]) {
             let mut after = None;
@@ -45,7 +46,8 @@ impl Milestones {
                 for leaf in leaves(tree.seq())? {
                     tree.push_leaf(leaf);
                     let (at, is_near) = (tree.seq(), tree.seq() + STRIDE > seq);
-                    if at % if is_near { STEP } else { STRIDE } == 0 && at <= covered {
+                    let is_milestone = at == seq || at % if is_near { STEP } else { STRIDE } == 0;
+                    if is_milestone && at <= covered {
                         self.0.insert((name, at), tree.clone());
                     }
                 }
@@ -88,6 +90,7 @@ mod tests {
         };
         assert_eq!(judge(&old[..2500], 2000), (true, 2000));
         assert_eq!(judge(&old, 1000), (true, 1000 % 128));
+        assert_eq!(judge(&old, 1000), (true, 0));
         assert_eq!(judge(&old, 3000), (true, 0));
         assert!(!judge(&old[..900], 1000).0);
         let mut new = old.clone();
