@@ -76,6 +76,12 @@ impl<C> Texts<C> {
         self.listed.get(wanted).filter(is_of_use).cloned()
     }
 
+    /// Whether this `need` takes a new call, though the last brought none of `wanted`.
+    pub(crate) fn would_repeat(&self, wanted: &[BodyRef], need: Need) -> bool {
+        let is_fruitless = |it| (self.listed.get(it)).is_some_and(|it| it.said.lock().is_no_body());
+        wanted.iter().all(is_fruitless) && wanted.iter().any(|it| self.get(it, need).is_none())
+    }
+
     /// Lists a body that `call` has yet to ask for.
     pub(crate) fn list(&mut self, wanted: BodyRef, call: C) -> Arc<Text<C>> {
         let said = Mutex::new(Said::Nothing);
@@ -84,13 +90,7 @@ impl<C> Texts<C> {
         // No withdrawal would reach the one that it replaces.
         if let Some(old) = self.listed.insert(wanted, text.clone()) {
             let said = &mut *old.said.lock();
-            if !matches!(
-                said,
-                Said::Answer {
-                    found: Found::Absent(..) | Found::Missing,
-                    ..
-                }
-            ) {
+            if !said.is_no_body() {
                 *said = Said::Void;
             }
         }
@@ -187,6 +187,16 @@ impl<C> Texts<C> {
 }
 
 impl Said {
+    fn is_no_body(&self) -> bool {
+        matches!(
+            self,
+            Self::Answer {
+                found: Found::Absent(..) | Found::Missing,
+                ..
+            }
+        )
+    }
+
     /// A hiding can be undone, so only a body that may be cached outlasts its call.
     fn meets(&self, need: Need) -> Option<&Found> {
         let Self::Answer { asked, came, found } = self else {

@@ -7,10 +7,13 @@
 //! That takes several confirmations in a row, which is seconds after a fault. So a reader who is looking at the group
 //! asks by themselves, unless a crowd is looking too. After a fault such a crowd asks again, in one call
 //! at a time. That leaves after each of them asked, so its reply needs no other confirmation, as their own would not.
+//!
+//! Readers go on asking for a body that was not to be had, each at their own time. Such questions wait for the next
+//! [turn](AGAIN) and share its call, so the nodes' work does not grow with the crowd.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashSet;
 use hearth_client::count;
@@ -30,6 +33,8 @@ use crate::turns::Line;
 
 /// How long a call waits for others to join it.
 const GATHER: Duration = Duration::from_millis(10);
+/// The time between two turns. They go by the wall clock, so that the calls of all relays share a node's search too.
+const AGAIN: Duration = Duration::from_millis(250);
 /// A reader at whose view nobody is looking is told of a search that failed so lately, and causes no other.
 const TOLERANCE: Duration = Duration::from_secs(30);
 
@@ -98,6 +103,10 @@ impl Feed {
         need: Need,
         is_watched: bool,
     ) -> Option<Result<Cleared<Reply>, Problem>> {
+        if self.fetching.lock().texts.would_repeat(refs, need) {
+            count!("body_calls.put_off");
+            sleep(until_next_turn()).await;
+        }
         // The first call may have left before this reader asked.
         for _ in 0..2 {
             let texts = self.want(reads, refs, need);
@@ -203,6 +212,11 @@ impl Feed {
         (self.fetching.lock().texts).hear(&refs, is_own, asked, reply.as_ref().ok());
         outcome.send_replace(Some(reply.map(|it| Stale(it.is_stale()))));
     }
+}
+
+fn until_next_turn() -> Duration {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    AGAIN - Duration::from_micros((now.as_micros() % AGAIN.as_micros()) as u64)
 }
 
 /// Asks for bodies in this server's own name.

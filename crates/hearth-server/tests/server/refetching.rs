@@ -1,6 +1,6 @@
 //! What a relay asks for again, and for whom, when a fault or a thin line holds up a body.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hearth_core::wire::call::{BodyRef, GetBodies, GetParts, Method};
@@ -8,10 +8,12 @@ use hearth_core::wire::{Call, ClientMessage, ProblemCode};
 use hearth_core::{Action, Attachment, Cid, PostUri};
 use tokio::sync::watch;
 
-use crate::bodies::{FILE, post_with_file};
+use crate::bodies::{FILE, TEXT, post, post_with_file};
 use crate::feeds::founded;
+use crate::offers::while_supplying;
 use crate::reader::{Reader, after, connect};
 use crate::sieve::{delaying, sieve};
+use crate::support::eventually;
 
 /// What the relay has tried since its feed was cut off.
 #[derive(Default)]
@@ -80,6 +82,49 @@ async fn a_crowd_at_an_unconfirmed_feed_gets_a_text_jointly_but_not_past_a_ban_t
     writer.act(&owner, group, ban).await;
     let refusal = crowd[0].client.call(get, Some(&member)).await.unwrap_err();
     assert_eq!(refusal.error, ProblemCode::Forbidden);
+}
+
+#[tokio::test]
+async fn a_text_that_nobody_has_is_sought_once_in_a_turn_and_comes_when_its_owner_is_back() {
+    const TURN: Duration = Duration::from_millis(250);
+    let (cluster, mut writer, owner, group) = founded(1).await;
+    let (reference, run) = post(&owner, group);
+    let seq = writer.save(&[run]).await[0];
+    let (count, calls) = watch::channel(0);
+    let note = move |message: &ClientMessage| {
+        let is_call =
+            matches!(message, ClientMessage::Call(it) if matches!(it.call, Call::GetBodies(_)));
+        count.send_modify(|it| *it += u32::from(is_call));
+        false
+    };
+    let relay = cluster.relay(&[sieve(cluster.address(1), note).await]);
+    let mut crowd = Vec::new();
+    for _ in 0..12 {
+        crowd.push(Reader::start(relay.address(), after(group, seq)).await);
+        crowd.last_mut().unwrap().head().await;
+    }
+    let get = GetBodies {
+        group: group.id,
+        refs: vec![reference],
+        hidden: false,
+    };
+    let ask = async |reader: &mut Reader| {
+        let reply = reader.client.call(get.clone(), None).await.ok();
+        reply.filter(|it| !it.stale).map(|it| it.bodies)
+    };
+    eventually("the node is sure", async || ask(&mut crowd[0]).await).await;
+
+    let (began, before) = (Instant::now(), *calls.borrow());
+    for reader in &mut crowd {
+        assert_eq!(ask(reader).await, Some(Vec::new()));
+    }
+    // Each was answered by a search of their own time, and no two searches shared a turn.
+    let made = *calls.borrow() - before;
+    assert!(made >= 12 && (made - 2) * TURN <= began.elapsed());
+
+    let read = eventually("the text comes", async || ask(&mut crowd[0]).await?.pop());
+    let read = async { assert_eq!(&*read.await.bytes, TEXT) };
+    while_supplying(&cluster, 1, &owner, TEXT, read).await;
 }
 
 #[tokio::test]
