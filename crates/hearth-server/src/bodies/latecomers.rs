@@ -16,8 +16,6 @@ use super::retracted::OwnedPost;
 use super::transit::Held;
 use super::{Bodies, Shown};
 
-/// How long an uncached text is there for live readers.
-const STAY: Duration = Duration::from_secs(6);
 /// The looks at one text are half its age apart, and at most this far.
 const LOOK_PERIOD: Duration = Duration::from_secs(2);
 
@@ -48,7 +46,7 @@ impl Bodies {
                     add(&mut due, *edit, held);
                 }
             }
-            !held.kind.is_cached() && age > STAY
+            held.has_passed(now)
         });
         self.transit.lock().forget_retracted();
         self.cache_decided(due);

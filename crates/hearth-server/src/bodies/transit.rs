@@ -23,6 +23,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use super::Bodies;
+use super::ahead::KEPT_FOR;
 use super::journal::Journal;
 use super::parcels::{Address, Kind, Parcel, unpack};
 use super::retracted::{OwnedPost, Retracted};
@@ -41,6 +42,8 @@ const STALLED_TEXTS: usize = 64;
 pub(super) const HELD_BYTES: usize = 2 * size_of::<(EditId, Held)>();
 /// A text that no entry has taken after this long may have come behind its entry.
 const LATE: Duration = Duration::from_millis(400);
+/// How long an uncached text is there for live readers, once its entry has been applied.
+const STAY: Duration = Duration::from_secs(6);
 
 pub(super) struct Transit {
     pub(super) waiting: Mutex<Waiting>,
@@ -82,6 +85,8 @@ pub(super) struct Held {
     copy: Option<u64>,
     /// When it was last sent, or found at a start.
     pub(super) came: Instant,
+    /// When its entry was applied, if it may not be cached.
+    applied: Option<Instant>,
     /// When its edit's verdict is next looked for here, and when other replicas were last asked for that.
     pub(super) look_at: Instant,
     pub(super) asked: Instant,
@@ -102,6 +107,7 @@ impl Held {
             kind: parcel.kind,
             copy: None,
             came,
+            applied: None,
             look_at: came + LATE,
             asked: came,
             is_late: false,
@@ -113,6 +119,13 @@ impl Held {
 
     pub(super) fn owned_post(&self) -> OwnedPost {
         (self.address.group, self.address.owner, self.post)
+    }
+
+    /// Whether it may not be cached, and has had its time. It waits for a late entry, or all readers would have to ask
+    /// its owner. But it is gone in time for a retraction that this replica does not come to.
+    pub(super) fn has_passed(&self, now: Instant) -> bool {
+        let has_stayed = self.applied.is_some_and(|at| now - at > STAY);
+        !self.kind.is_cached() && (has_stayed || now - self.came > KEPT_FOR)
     }
 
     fn size_bytes(&self) -> usize {
@@ -283,13 +296,20 @@ impl Waiting {
         losses: u64,
         cache: impl FnOnce(&[u8]) -> bool,
     ) -> Option<Kind> {
-        let Entry::Occupied(held) = self.by_edit.entry(edit) else {
+        let Entry::Occupied(mut held) = self.by_edit.entry(edit) else {
             return None;
         };
         let kind = held.get().kind;
         if kind.is_cached() {
             let held = cache(&held.get().body).then(|| held.remove())?;
             self.shelved.push(Shelved::new((edit, seq), held, losses));
+        } else {
+            let (held, now) = (held.get_mut(), Instant::now());
+            count!(
+                "uncached_texts_with_late_entries",
+                (now - held.came > STAY).into()
+            );
+            held.applied = Some(now);
         }
         Some(kind)
     }
@@ -380,6 +400,15 @@ mod tests {
 
     /// Has a text of a group arrive, and gives its edit if there was room.
     fn receive(transit: &Transit, group: u8, has_leader: bool, body: &[u8]) -> Option<EditId> {
+        receive_as(Kind::Plain, transit, (group, has_leader), body)
+    }
+
+    fn receive_as(
+        kind: Kind,
+        transit: &Transit,
+        (group, has_leader): (u8, bool),
+        body: &[u8],
+    ) -> Option<EditId> {
         let (shard, edit, mut load) = (ShardId(0), EditId(rand::random()), Load::default());
         load.add(&Parcel {
             address: Address {
@@ -389,7 +418,7 @@ mod tests {
             },
             edit,
             revises: None,
-            kind: Kind::Plain,
+            kind,
             body,
         });
         let leaderless = Vec::from_iter((!has_leader).then_some(shard));
@@ -397,6 +426,21 @@ mod tests {
         // This empties the journal's queue.
         transit.lock().journal.settle();
         refused.is_empty().then_some(edit)
+    }
+
+    #[test]
+    fn an_uncached_text_waits_for_a_late_entry_but_never_until_a_retraction_is_due() {
+        let transit = transit();
+        let edit = receive_as(Kind::Uncached, &transit, (1, true), b"text").unwrap();
+        let has_passed = |since: Instant| {
+            let held = &transit.lock().by_edit[&edit];
+            [1, 7, 21].map(|it| held.has_passed(since + Duration::from_secs(it)))
+        };
+        let came = transit.lock().by_edit[&edit].came;
+        assert_eq!(has_passed(came), [false, false, true]);
+        transit.lock().shelve((edit, 1), 0, |_| unreachable!());
+        let applied = transit.lock().by_edit[&edit].applied.unwrap();
+        assert_eq!(has_passed(applied), [false, true, true]);
     }
 
     #[test]
