@@ -80,15 +80,14 @@ impl Client {
     /// What the server owes the followers and the calls.
     fn owed(&self) -> Owed {
         let session = &self.session;
-        let is_awaited = |(_, asker): &(u64, Asker)| match asker {
-            Asker::Follower(group) => {
-                (self.followers.get(group)).is_some_and(|it| !it.is_unwatched(session))
-            }
+        let is_awaited = |(token, (_, asker)): (&u64, &(u64, Asker))| match asker {
+            Asker::Follower(group) => (self.followers.get(group))
+                .is_some_and(|it| !it.is_unwatched(session) && !it.is_asking_again(*token)),
             Asker::Caller(asked) => !matches!(asked.0, Call::KeepTexts(_) | Call::GetOwnPosts(_)),
         };
         if self.expectant > 0 || session.now_ms < self.preparing_until_ms {
             Owed::Progress
-        } else if session.calls.values().any(is_awaited) {
+        } else if session.calls.iter().any(is_awaited) {
             Owed::Life
         } else if self.watches {
             Owed::Watch

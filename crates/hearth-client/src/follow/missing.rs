@@ -13,6 +13,7 @@ use hearth_core::backoff::Backoff;
 use hearth_core::wire::call::{Absence, Absent, BodyRef};
 use hearth_core::{Cid, EditId, PostUri, limits};
 
+use super::Follower;
 use crate::count;
 
 /// The pause after a miss. Two seconds lets a post fill in within five of its holder's return.
@@ -52,17 +53,31 @@ struct Wanted {
     answered: u64,
 }
 
+/// A call that has yet to be answered.
+struct Asking {
+    posts: Vec<EditId>,
+    /// Whether all of them have been asked for in vain before.
+    is_repeat: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Missing {
     by_post: BTreeMap<EditId, Wanted>,
-    /// The posts of each unanswered call, by its token.
-    calls: BTreeMap<u64, Vec<EditId>>,
+    /// By their tokens.
+    calls: BTreeMap<u64, Asking>,
     /// The posts that are not being asked for, by when they are due.
     due: BTreeSet<(u64, EditId)>,
     /// The posts that were noticed, and when, oldest first. Some have been forgotten since.
     noticed: VecDeque<(u64, EditId)>,
     /// Pauses are counted from the first miss, so that views do not all ask at the same moment.
     first_miss_ms: Option<u64>,
+}
+
+impl Follower {
+    /// Whether a call only asks again for bodies. A relay may hold that for a moment, which is no sign of a fault.
+    pub(crate) fn is_asking_again(&self, token: u64) -> bool {
+        (self.missing.calls.get(&token)).is_some_and(|it| it.is_repeat)
+    }
 }
 
 impl Missing {
@@ -109,7 +124,7 @@ impl Missing {
 
     /// The reply to a call has all the bodies that can be had.
     pub(super) fn answered(&mut self, token: u64) {
-        for post in self.calls.get(&token).into_iter().flatten() {
+        for post in self.calls.get(&token).into_iter().flat_map(|it| &it.posts) {
             if let Some(wanted) = self.by_post.get_mut(post).filter(|it| it.asked == token) {
                 wanted.answered = token;
             }
@@ -196,7 +211,7 @@ impl Missing {
     /// The bodies that are due, to be asked for under `token`.
     #[expect(clippy::expect_used, reason = "what is due is listed")]
     pub(super) fn ask(&mut self, now_ms: u64, token: u64) -> Vec<BodyRef> {
-        let (mut refs, mut size_bytes) = (Vec::new(), 0);
+        let (mut refs, mut size_bytes, mut is_repeat) = (Vec::new(), 0, true);
         while refs.len() < CALL_BODIES
             && size_bytes < CALL_BYTES
             && let Some(&(_, post)) = self.due.first().filter(|(due_ms, _)| *due_ms <= now_ms)
@@ -213,6 +228,7 @@ impl Missing {
                     0 => count!("bodies_asked.first"),
                     _ => count!("bodies_asked.again"),
                 }
+                is_repeat &= wanted.misses > 0;
                 wanted.asked = token;
                 size_bytes += wanted.size_bytes.min(CALL_BYTES);
                 refs.push(wanted.body);
@@ -220,7 +236,7 @@ impl Missing {
         }
         if !refs.is_empty() {
             let posts = refs.iter().map(|body| body.uri.post).collect();
-            self.calls.insert(token, posts);
+            self.calls.insert(token, Asking { posts, is_repeat });
         }
         refs
     }
@@ -234,7 +250,7 @@ impl Missing {
         absent: &[Absence],
         busy_ms: Option<u64>,
     ) -> bool {
-        let Some(posts) = self.calls.remove(&token) else {
+        let Some(Asking { posts, .. }) = self.calls.remove(&token) else {
             return false;
         };
         let gone = absent.iter().filter(|it| it.why != Absent::Withheld);

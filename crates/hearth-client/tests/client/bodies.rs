@@ -4,7 +4,7 @@ use hearth_core::*;
 
 use crate::host::{Host, device};
 use crate::views::busy_host;
-use crate::world::World;
+use crate::world::{Health, World};
 
 fn holds(world: &World, text: &str) -> bool {
     let saved = world.view().save();
@@ -161,6 +161,24 @@ fn every_body_of_a_long_stretch_that_came_without_them_is_fetched() {
 fn calls_for_bodies(world: &World) -> usize {
     let is_call = |message: &&ClientMessage| matches!(message, ClientMessage::Call(it) if matches!(it.call, Call::GetBodies(_)));
     world.sent.iter().filter(is_call).count()
+}
+
+#[test]
+fn only_the_first_question_for_a_body_makes_a_slow_reply_suspect() {
+    let pings_while_held = |answered: usize| {
+        let mut world = World::following(Host::new(), Following::default());
+        world.host.post("ann", 0, "at home");
+        world.host.bodies.clear();
+        world.until(|it| calls_for_bodies(it) == answered);
+        world.health = [Health::Crowded; 3];
+        world.until(|it| calls_for_bodies(it) > answered);
+        world.sent.clear();
+        world.run(500);
+        let is_ping = |it: &&ClientMessage| matches!(it, ClientMessage::Ping(_));
+        world.sent.iter().filter(is_ping).count()
+    };
+    assert!(pings_while_held(0) > 0);
+    assert_eq!(pings_while_held(3), 0);
 }
 
 #[test]

@@ -161,3 +161,17 @@ impl File for fs::File {
         Ok(u128::from(metadata.ino()) << 64 | u128::from(born_ns))
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_in_memory_is_read_at_once_and_only_whole() {
+        let file = tempfile::tempfile_in("/dev/shm").unwrap();
+        File::write_at(&file, 0, b"a text").unwrap();
+        let mut text = [0; 4];
+        assert!(file.read_cached(2, &mut text) && text == *b"text");
+        assert!(!file.read_cached(3, &mut text));
+    }
+}
