@@ -75,6 +75,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [guests](guests.md): A relay's clients as guests on shared links
 - [relays-that-answer](relays-that-answer.md): Relays that answer what their clients ask
 - [what-reaches-a-node](what-reaches-a-node.md): What relays still asked of nodes for each client, witnesses, and a cold start
+- [asking-once](asking-once.md): Repeated questions for texts, and what repair reads
 - [relay-first-seconds](relay-first-seconds.md): A relay in a storm's first seconds
 - [feeding-relays](feeding-relays.md): What feeding relays costs, and why erasures took 45 s
 - [steering](steering.md): Sending clients to the relays that follow their groups
