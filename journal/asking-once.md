@@ -32,7 +32,7 @@ A relay gathered such questions for 10 ms. So one such text in a crowd's window 
 | Joining at p99, ms | 313; 326 | 315; 309 |
 | Clients' pings | 804; 714 | **5,176; 4,290** |
 
-We had not foreseen the pings. A client pings a server that owes it a reply and is silent for 80 ms, and dials another if the pong is late. A repeat now counts as backlog does. PINGS
+We had not foreseen the pings. A client pings a server that owes it a reply and is silent for 80 ms, and dials another if the pong is late. A repeat now counts as backlog does. So it causes no ping, which a test shows.
 A client of 0.3.0 still sends that ping, unless frames are coming.
 
 ## An uncached text left before its entry came
@@ -63,6 +63,7 @@ A root that was shown again was computed again from the nearest milestone, which
 | A relay that does not know a post [first catches up](experiments/asking-once/lookups.patch), and only then asks a node | In `nine-small-nodes` it then knew 5,631 of 6,408, which is about 1% of the nodes' time by arithmetic. On three nodes that were on time it knew none of 820, since those were old posts, and each cost a probe more. A member's edit would wait for a late feed, for up to five seconds, where a node answers at once. |
 | Send each proof straight to a replica | Nine nodes passed on 500 to 1,000 proofs in a minute, and judging did not show in their profile. |
 | Use [registrars](whereabouts.md) from six nodes | Nine nodes put 50 to 90 questions a second to each other, in all. Registrars would save half, and add a round trip to each search. |
+| Raise the priority of calls for bodies | [Not built](bugs/uncached-text-leaves-before-its-entry.md). It is what we would try next for the rule of five seconds. |
 | Ask for a body that a frame lacked without first catching up | Readers noticed 160,000 such bodies, and had to ask for 1,000. A later entry withdrew or replaced the rest. |
 | A relay gives a post's current version | Each revision in a group that is set aside costs a node one confirmed `getPosts`. The relay would need a probe for each in its place, and a new field. |
 
