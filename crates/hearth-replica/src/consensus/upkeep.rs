@@ -43,6 +43,7 @@ const MAX_RETURNS: usize = 4;
 pub(super) struct Upkeep {
     /// The driver's time at the last poll.
     polled_ms: Option<u64>,
+    beat_ms: u64,
     next_beat_ms: u64,
     /// The driver's time at the end of each of the last few freezes, newest last.
     frozen_ms: [Option<u64>; CRAWL.0],
@@ -52,6 +53,13 @@ pub(super) struct Upkeep {
     slow_until_ms: u64,
     /// Whether it is about to stop.
     pub(super) leaving: bool,
+}
+
+/// The time to the next heartbeat. Heartbeats drift onto the wall clock's multiples of [`BEAT_MS`], so that one wake-up
+/// takes in those of all peers. A clock that is wrong changes a gap by a tenth at most.
+fn beat_gap_ms(wall_ms: u64) -> u64 {
+    let gap_ms = BEAT_MS * 3 / 2 - wall_ms.wrapping_add(BEAT_MS / 2) % BEAT_MS;
+    gap_ms.clamp(BEAT_MS * 9 / 10, BEAT_MS * 11 / 10)
 }
 
 impl Consensus {
@@ -180,7 +188,9 @@ impl Consensus {
         self.vouch_if_due();
         self.watch_peers();
         if self.host.now_ms >= self.upkeep.next_beat_ms {
-            self.upkeep.next_beat_ms = self.host.now_ms + BEAT_MS;
+            let gap_ms = beat_gap_ms(self.clocks.own_ms());
+            (self.upkeep.beat_ms, self.upkeep.next_beat_ms) =
+                (self.host.now_ms, self.host.now_ms + gap_ms);
             self.beat();
         }
         let host = &mut self.host;
@@ -312,7 +322,7 @@ impl Consensus {
         let anchor = self.anchor();
         let (writer, witness) = (&mut self.host.writer, &mut self.record.witness);
         writer.look |= anchor.is_some();
-        let is_beat = self.upkeep.next_beat_ms == self.host.now_ms + BEAT_MS;
+        let is_beat = self.upkeep.beat_ms == self.host.now_ms;
         let is_progress = writer.has_progress();
         if is_progress {
             witness.record_job(writer.next_job());

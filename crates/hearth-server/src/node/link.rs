@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -13,7 +12,8 @@ use hearth_replica::consensus::MAX_PACKET_BYTES;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 use tokio::sync::Notify;
-use tokio::time::{Interval, MissedTickBehavior, interval_at};
+
+use super::Ticks;
 
 /// The largest parcel: a packet, or a reply on its way to a client, with room for a label.
 const PARCEL_BYTES: usize = MAX_PACKET_BYTES + (1 << 20);
@@ -35,15 +35,6 @@ const STRAINED: Duration = Duration::from_secs(4);
 const LATE: Duration = Duration::from_millis(250);
 /// A link that brings nothing for this long is closed, and dialled again.
 const SILENCE: Duration = Duration::from_secs(5);
-
-/// A timer that falls due together with all others of its `period`, so that one wake-up serves every link.
-pub(super) fn common_timer(period: Duration) -> Interval {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-    let periods = START.elapsed().div_duration_f64(period) as u32 + 1;
-    let mut timer = interval_at((*START + period * periods).into(), period);
-    timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    timer
-}
 
 /// Each pair of nodes has two links, so that Raft never waits behind a large read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -177,12 +168,12 @@ impl Outlet {
 
     async fn write(&self, writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let mut writer = BufWriter::with_capacity(64 << 10, writer);
-        let (mut timer, mut written) = (common_timer(KEEP_ALIVE), Instant::now());
+        let (mut ticks, mut written) = (Ticks::new(KEEP_ALIVE), Instant::now());
         loop {
             tokio::select! {
                 biased;
                 () = self.filled.notified() => {}
-                _ = timer.tick() => {
+                () = ticks.wait() => {
                     let idle = self.nearness.since().map_or(FAR_KEEP_ALIVE, |_| KEEP_ALIVE / 2);
                     if written.elapsed() < idle {
                         continue;

@@ -27,9 +27,9 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::{TlsAcceptor, TlsStream};
 
-use super::Node;
 use super::driver::Input;
-use super::link::{Lane, Outlet, common_timer};
+use super::link::{Lane, Outlet};
+use super::{Node, Ticks};
 use crate::Config;
 use crate::api::{self, Service};
 use crate::credentials::{self, Credentials};
@@ -312,7 +312,7 @@ impl Mesh {
     }
 
     async fn keep_knocking(self: Arc<Self>, peer: NodeId) {
-        let (patience, mut timer) = (Patience::new(DIAL_WAIT), common_timer(KNOCK_PERIOD));
+        let (patience, mut ticks) = (Patience::new(DIAL_WAIT), Ticks::new(KNOCK_PERIOD));
         while !self.node.is_removed(peer) {
             if !self.node.peers.is_linked(peer) {
                 let own = cbor::encode(&self.node.own_addresses());
@@ -323,7 +323,7 @@ impl Mesh {
                 };
                 drop(patience.within(knock).await);
             }
-            timer.tick().await;
+            ticks.wait().await;
         }
     }
 

@@ -43,6 +43,7 @@ mod round;
 pub(crate) mod signing;
 mod strangers;
 mod threads;
+mod ticks;
 pub(crate) mod trust;
 mod unlisted;
 pub(crate) mod upgrade;
@@ -71,6 +72,7 @@ pub(crate) use restored::{Restored, epoch_after};
 pub(crate) use revocations::{Revoked, RevokedList};
 use rustix::process::{Resource, getrlimit};
 pub(crate) use threads::{Opened, Threads};
+pub(crate) use ticks::Ticks;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::credentials::Credentials;

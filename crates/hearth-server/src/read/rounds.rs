@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::upstream::Ticks;
+use crate::node::Ticks;
 
 /// Rounds of one question, whose answer is a `T`, and to which each asker may bring an `I`. Clones share the rounds.
 #[derive(Clone)]
@@ -104,7 +104,7 @@ impl<T: Clone + Send + Sync + 'static, I: Clone + Send + 'static> Rounds<T, I> {
     async fn start_round(&self) -> Option<(watch::Sender<Option<T>>, Vec<I>)> {
         let is_awaited = self.state.lock().next.is_some();
         if let Some(period) = self.period.filter(|_| is_awaited) {
-            Ticks::new(period).wait(Duration::ZERO).await;
+            Ticks::new(period).wait().await;
         }
         let mut state = self.state.lock();
         state.running = state.next.is_some();

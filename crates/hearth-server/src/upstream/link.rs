@@ -30,9 +30,9 @@ use tokio_websockets::Message;
 
 use super::gathering::{Gathering, Haste};
 use super::vigil::{BEAT, Vigil};
-use super::{Lane, Ticks, guest};
+use super::{Lane, guest};
 use crate::epoch::Epoch;
-use crate::node::RevokedList;
+use crate::node::{RevokedList, Ticks};
 use crate::pass::{Asker, Passes};
 use crate::upstream::Confirmed;
 
@@ -650,7 +650,7 @@ async fn watch(
     let (mut beats, mut silence, mut idle_beats) = (Ticks::new(BEAT), Duration::ZERO, 0);
     let (mut is_pinged, mut amid) = (false, Duration::ZERO);
     loop {
-        beats.wait(BEAT / 2).await;
+        beats.wait().await;
         let is_heard = ear.take_bytes() > 0;
         if is_heard {
             vigil.hear();
@@ -835,5 +835,57 @@ mod tests {
     async fn a_link_with_guests_outlasts_the_one_message_that_starves_it() {
         assert_eq!(silence_beside(false).await, CROWDED_SILENCES * SILENCE);
         assert!((10 * SILENCE..=12 * SILENCE).contains(&silence_beside(true).await));
+    }
+
+    /// Watches a link on which something waits, and counts its pings. They are answered until `dies`.
+    async fn in_use(lane: Lane, vigil: &Vigil, pings: &AtomicU64, dies: Instant) {
+        let (ear, is_at_work, ping) = (Ear::default(), AtomicBool::default(), Notify::new());
+        let waiting = Mutex::<Waiting>::default();
+        waiting.lock().answers.insert(0, oneshot::channel().0);
+        let answer = async {
+            loop {
+                ping.notified().await;
+                pings.fetch_add(1, Relaxed);
+                if Instant::now() < dies {
+                    ear.arriving(10);
+                    ear.rest();
+                    let pong = ServerMessage::Pong(Beat { token: 0 });
+                    let revoked = RevokedList::new(Hash([0; 32]));
+                    deliver(pong, &waiting, vigil, &revoked).await.unwrap();
+                }
+            }
+        };
+        tokio::select! {
+            _ = watch(lane, (&ear, &is_at_work), &waiting, vigil, &ping) => {}
+            () = answer => {}
+        }
+    }
+
+    /// The pings of three links in 100 beats, of which each lives for so many, and when the upstream is first avoided.
+    async fn watched(lives: [u32; 3]) -> (u64, Option<Duration>) {
+        let (vigil, pings, began) = (Vigil::default(), AtomicU64::new(0), Instant::now());
+        let lanes = [Lane::Live, Lane::Frames, Lane::Calls]
+            .into_iter()
+            .zip(lives);
+        let links = lanes.map(|(lane, life)| in_use(lane, &vigil, &pings, began + life * BEAT));
+        let other = Vigil::default();
+        let others = [&other];
+        let avoided = tokio::select! {
+            _ = futures_util::future::join_all(links) => None,
+            () = vigil.outdone_by(&others) => Some(began.elapsed()),
+            () = sleep(100 * BEAT) => None,
+        };
+        (pings.into_inner(), avoided)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_link_keeps_watch_for_all_and_only_the_silence_of_all_counts() {
+        let (pings, avoided) = watched([200; 3]).await;
+        assert!((100..150).contains(&pings) && avoided.is_none(), "{pings}");
+        for life in 20..25 {
+            assert_eq!(watched([life, 200, 200]).await.1, None);
+            let noticed = watched([life; 3]).await.1.unwrap() - life * BEAT;
+            assert!((2 * BEAT..5 * BEAT).contains(&noticed), "{noticed:?}");
+        }
     }
 }

@@ -12,7 +12,6 @@ mod guest;
 mod leads;
 mod link;
 mod routes;
-mod ticks;
 mod trials;
 mod vigil;
 
@@ -37,7 +36,6 @@ pub(crate) use self::gathering::NAMED_ENTRIES;
 pub(crate) use self::guest::Guest;
 pub(crate) use self::link::{Link, Stake, Subscription};
 pub(crate) use self::routes::Routes;
-pub(crate) use self::ticks::Ticks;
 use self::vigil::Vigil;
 use crate::pass::{Asker, Passes};
 use crate::turns::{Kind, Line, stopping};

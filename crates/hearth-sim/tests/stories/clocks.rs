@@ -67,3 +67,17 @@ fn a_node_with_no_catalog_goes_by_the_clocks_of_the_shards_voters() {
     assert!(!cluster.view(C).unwrap().catalog().is_founded());
     assert_eq!(days_off(cluster, C), [0, 0]);
 }
+
+#[test]
+fn heartbeats_fall_together_whenever_their_nodes_started() {
+    let mut cluster = cluster(3);
+    for id in [B, C] {
+        cluster.kill(id);
+        cluster.wait(37);
+        cluster.start(id);
+    }
+    converge(&mut cluster);
+    cluster.wait(5_000);
+    let phases = [A, B, C].map(|id| cluster.view(id).unwrap().next_poll_ms() % 100);
+    assert_eq!(phases, [0; 3]);
+}

@@ -1,7 +1,7 @@
 //! Times that all of a host's servers keep together.
 //!
 //! A short message costs a node a wake-up and a packet, and far less if it comes with others. So what nobody waits for
-//! is sent on ticks of the wall clock, by every relay at once. Clocks that disagree cost only that saving.
+//! is sent on ticks of the wall clock, by every server at once. Clocks that disagree cost only that saving.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -20,12 +20,11 @@ impl Ticks {
         Self { period, next }
     }
 
-    /// Waits for the first tick that is at least `least` away.
-    pub(crate) async fn wait(&mut self, least: Duration) {
-        let missed = (Instant::now() + least).saturating_duration_since(self.next);
-        self.next += self.period * missed.as_nanos().div_ceil(self.period.as_nanos()) as u32;
+    /// Waits for the next tick, which is at least half a period after the last wait ended. It may be cancelled.
+    pub(crate) async fn wait(&mut self) {
         sleep_until(self.next).await;
-        self.next += self.period;
+        let periods = self.next.elapsed().div_duration_f64(self.period) + 1.5;
+        self.next += self.period * periods as u32;
     }
 }
 
@@ -39,12 +38,12 @@ mod tests {
     async fn a_waiter_that_is_held_up_stays_on_the_ticks_and_makes_up_for_none() {
         let ms = Duration::from_millis;
         let mut ticks = Ticks::new(ms(100));
-        ticks.wait(ms(50)).await;
+        ticks.wait().await;
         let first = Instant::now();
-        for (held_ms, tick_ms) in [(0, 100), (30, 200), (270, 600), (0, 700)] {
+        for (held_ms, ends_ms) in [(30, 100), (170, 270), (0, 400), (220, 620), (0, 700)] {
             sleep(ms(held_ms)).await;
-            ticks.wait(ms(50)).await;
-            assert_eq!(first.elapsed(), ms(tick_ms));
+            ticks.wait().await;
+            assert_eq!(first.elapsed(), ms(ends_ms));
         }
     }
 }
