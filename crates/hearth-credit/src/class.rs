@@ -41,8 +41,9 @@ pub(crate) struct Terms {
     pub(crate) debt: Duration,
     /// Whether it keeps to its least share while the network or the disk seems short, and the cores do not.
     pub(crate) brings_traffic: bool,
-    /// Whether it does so while a wave of servers is connecting, since a member who writes must wait for their server's connection.
-    pub(crate) yields_to_wave: bool,
+    /// The classes during whose waves it does so. A member who writes must wait for their server's connection, and
+    /// one who reads for its views.
+    pub(crate) yields_to_waves: &'static [Class],
     /// Whether it does so while backlog is held back.
     pub(crate) yields_to_backlog: bool,
 }
@@ -55,20 +56,20 @@ const READS: Terms = Terms {
     saved: Duration::from_millis(10),
     debt: Duration::from_millis(20),
     brings_traffic: false,
-    yields_to_wave: false,
+    yields_to_waves: &[],
     yields_to_backlog: false,
 };
 
-/// Its least share is 1,000 edits a second for each core. An edit costs from 5 to 200 µs of idle time.
+/// Its least share is 1,000 edits a second for each core. An edit costs from 5 to 50 µs of idle time.
 const BACKLOG: Terms = Terms {
     least: 0.025,
     greatest: f64::INFINITY,
-    prices: (0.2, 8.0),
+    prices: (0.2, 2.0),
     doubling: Duration::from_micros(1_500),
     saved: Duration::from_micros(2_500),
     debt: Duration::from_micros(12_800),
     brings_traffic: true,
-    yields_to_wave: true,
+    yields_to_waves: &[Class::Greetings, Class::Views],
     yields_to_backlog: false,
 };
 
@@ -101,7 +102,7 @@ impl Class {
                 least: 0.075,
                 doubling: Duration::from_millis(5),
                 brings_traffic: true,
-                yields_to_wave: true,
+                yields_to_waves: &[Class::Greetings],
                 ..READS
             },
             Self::Backlog => BACKLOG,

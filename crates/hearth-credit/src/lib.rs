@@ -21,7 +21,7 @@ use std::time::Duration;
 
 pub use class::Class;
 use class::{CLASSES, EDIT_COST};
-use signs::Signs;
+use signs::{Signs, Wave};
 
 /// The system adds up the threads' time only about this often.
 const READING: Duration = Duration::from_millis(4);
@@ -52,6 +52,7 @@ pub enum Grant {
 pub struct Scheduler {
     cores: f64,
     signs: Signs,
+    waves: [Wave; CLASSES],
     /// Each class's credit, in seconds of one core. Work is charged after it has begun, so this can be a debt.
     credit_s: [f64; CLASSES],
     /// When the accounts were last filled, and the processor time that the node had used by then.
@@ -66,6 +67,7 @@ impl Scheduler {
         Self {
             cores: cores as f64,
             signs: Signs::default(),
+            waves: Default::default(),
             credit_s: [0.0; CLASSES],
             filled: (Duration::ZERO, used),
             held_back: None,
@@ -135,9 +137,7 @@ impl Scheduler {
 
     /// Counts a piece of work as done.
     pub fn charge(&mut self, class: Class, cost: Duration) {
-        if class == Class::Greetings {
-            self.signs.note_arrival(self.filled.0, self.cores);
-        }
+        self.waves[class as usize].note_piece(self.filled.0, self.cores);
         let credit_s = &mut self.credit_s[class as usize];
         *credit_s = (*credit_s - cost.as_secs_f64()).max(-class.terms().debt.as_secs_f64());
     }
@@ -163,7 +163,7 @@ impl Scheduler {
     fn cores_for(&self, class: Class) -> f64 {
         let (now, terms, signs) = (self.filled.0, class.terms(), &self.signs);
         let gives_way = terms.brings_traffic && signs.is_congested(now)
-            || terms.yields_to_wave && signs.is_in_wave(now)
+            || (terms.yields_to_waves.iter()).any(|it| self.waves[*it as usize].is_on(now))
             || terms.yields_to_backlog && self.held_back.is_some();
         let (aged, room) = match class {
             Class::Backlog => (self.ageing(), signs.network_room),

@@ -12,10 +12,26 @@ const SLOWER_FALL: f64 = 4.0;
 const LULL: Duration = Duration::from_secs(1);
 /// A thin network or a slow disk leaves the cores idle. It shows only in live edits that are this late.
 const VERY_LATE: Duration = Duration::from_millis(50);
-/// Servers return in a *wave* while each core greets more than this many a second for which nobody waits.
-const WAVE_ARRIVALS_S: f64 = 100.0;
+/// Servers return in a *wave* while each core greets more than this many a second for which nobody waits. The same
+/// goes for the first views that they then ask for.
+const WAVE_PIECES_S: f64 = 100.0;
 /// It begins once they are this far ahead of that pace, and they count as at most twice as far.
 const WAVE_LEAD: Duration = Duration::from_millis(100);
+
+/// When the last piece of some class would have been done, at the pace from which they are a wave.
+#[derive(Debug, Default)]
+pub(crate) struct Wave(Duration);
+
+impl Wave {
+    pub(crate) fn note_piece(&mut self, now: Duration, cores: f64) {
+        let gap = Duration::from_secs_f64(1.0 / WAVE_PIECES_S / cores);
+        self.0 = (self.0.max(now) + gap).min(now + 2 * WAVE_LEAD);
+    }
+
+    pub(crate) fn is_on(&self, now: Duration) -> bool {
+        self.0 > now + WAVE_LEAD
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Signs {
@@ -29,8 +45,6 @@ pub(crate) struct Signs {
     live: Option<Duration>,
     /// How late live edits have lately been, and when that was last seen.
     late: (Duration, Duration),
-    /// When the last arrival would have come, at the pace from which they are a wave.
-    arrived: Duration,
 }
 
 impl Default for Signs {
@@ -41,7 +55,6 @@ impl Default for Signs {
             network_room: 1.0,
             live: None,
             late: Default::default(),
-            arrived: Duration::ZERO,
         }
     }
 }
@@ -67,11 +80,6 @@ impl Signs {
         self.late = (mean, now);
     }
 
-    pub(crate) fn note_arrival(&mut self, now: Duration, cores: f64) {
-        let gap = Duration::from_secs_f64(1.0 / WAVE_ARRIVALS_S / cores);
-        self.arrived = (self.arrived.max(now) + gap).min(now + 2 * WAVE_LEAD);
-    }
-
     pub(crate) fn lateness(&self, now: Duration) -> Duration {
         let (late, seen) = self.late;
         late * u32::from(now < seen + LULL)
@@ -81,10 +89,6 @@ impl Signs {
     pub(crate) fn is_congested(&self, now: Duration) -> bool {
         let (late, seen) = self.late;
         late > VERY_LATE && now < seen + late || self.network_room < 1.0
-    }
-
-    pub(crate) fn is_in_wave(&self, now: Duration) -> bool {
-        self.arrived > now + WAVE_LEAD
     }
 
     pub(crate) fn is_lull(&self, now: Duration) -> bool {

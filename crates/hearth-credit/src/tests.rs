@@ -62,7 +62,7 @@ fn assert_near(value: f64, expected: f64) {
 #[test]
 fn backlog_takes_less_of_what_live_work_leaves_the_later_that_is_and_never_all() {
     for (live_cores, cost_us) in [(0.5, 30), (2.5, 30), (1.0, 60)] {
-        for (late_ms, expected) in [(0, 0.8..0.99), (3, 0.5..0.8), (40, 0.1..0.3)] {
+        for (late_ms, expected) in [(0, 0.8..0.99), (3, 0.5..0.8), (40, 0.3..0.6)] {
             let part = Node::new(live_cores, late_ms * MS).part(1, edits(Grant::All, cost_us));
             let part = part / (1.0 - live_cores / CORES as f64);
             assert!(expected.contains(&part), "{part}");
@@ -164,14 +164,26 @@ fn a_full_network_cuts_backlog_and_spaces_views_but_no_check_of_access() {
 #[test]
 fn a_wave_begins_and_ends_within_moments_and_a_trickle_is_none() {
     for (gap_us, is_wave) in [(750, true), (3_000, false)] {
-        let (mut signs, mut now) = (Signs::default(), Duration::ZERO);
+        let (mut wave, mut now) = (Wave::default(), Duration::ZERO);
         for count in 0..3_000 {
             now += Duration::from_micros(gap_us);
-            signs.note_arrival(now, CORES as f64);
-            assert!(count < 100 || signs.is_in_wave(now) == is_wave);
+            wave.note_piece(now, CORES as f64);
+            assert!(count < 100 || wave.is_on(now) == is_wave);
         }
-        assert!(!signs.is_in_wave(now + 100 * MS));
+        assert!(!wave.is_on(now + 100 * MS));
     }
+}
+
+#[test]
+fn backlog_keeps_to_its_least_share_during_a_wave_of_first_views_and_no_longer() {
+    let beside_views = |it: &mut Scheduler| {
+        it.charge(Class::Views, Duration::ZERO);
+        edits(Grant::All, 25)(it)
+    };
+    let (mut node, least) = (Node::new(0.4, Duration::ZERO), Class::Backlog.terms().least);
+    node.part(1, beside_views);
+    assert_near(node.part(2, beside_views), least);
+    assert!(node.part(1, edits(Grant::All, 25)) > 20.0 * least);
 }
 
 #[test]
