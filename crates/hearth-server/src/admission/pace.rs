@@ -24,8 +24,8 @@ use serde::{Deserialize, Serialize};
 use crate::node::{Message, Node};
 
 /// The copies of backlog entries that one server or relay is asked to send each second. At more, sockets fill
-/// before their readers can say so, and every send gets dearer. See `journal/shortcut.md`.
-const COPIES_PER_SECOND: f64 = 17.5e6;
+/// before their readers can say so, and every send gets dearer. See `journal/storm-drain.md`.
+const COPIES_PER_SECOND: f64 = 15e6;
 /// The most backlog entries that one of a crowd is asked to take each second: about 20 Mbit.
 const ENTRIES_PER_SECOND: f64 = 10e3;
 /// The same while anyone takes only some channels. An eighth of them fits beside a live event on a phone's line.
@@ -41,7 +41,7 @@ const NEWS_LASTS: Duration = Duration::from_secs(3);
 /// Another node counts as draining a group for this long after it last said so.
 const DRAINING_LASTS: Duration = Duration::from_millis(500);
 /// How long the pace takes to rise, and the part of it that it starts at.
-const RISE: Duration = Duration::from_secs(6);
+const RISE: Duration = Duration::from_secs(12);
 const FIRST_PART: f64 = 0.25;
 /// The least pace of queued retractions and short backlogs, and the most of the whole that they take from the rest.
 const PROMPT_PER_SECOND: f64 = 1_500.0;
@@ -336,9 +336,9 @@ mod tests {
     fn the_pace_starts_low_and_again_after_a_lull() {
         let (pacer, start) = (Pacer::default(), Instant::now());
         pacer.hear(NODE, &[(HOT, 10e3)], start);
-        let seconds = [0, 1, 2, 5, 9, 10, 20];
+        let seconds = [0, 2, 5, 9, 13, 14, 24];
         let rates = seconds.map(|it| passed(&pacer, HOT, start + it * SECOND, false) / 500);
-        assert_eq!(rates, [5, 5, 8, 19, 20, 20, 5]);
+        assert_eq!(rates, [5, 5, 9, 16, 20, 20, 5]);
     }
 
     #[test]
@@ -388,9 +388,9 @@ mod tests {
             Some(limit_for(&audience)?.1)
         };
         let limits = [(49, 100), (50, 100), (5000, 100), (5000, 25)].map(|it| limit(it, false));
-        assert_eq!(limits, [None, Some(10e3), Some(3.5e3), Some(875.0)]);
+        assert_eq!(limits, [None, Some(10e3), Some(3e3), Some(750.0)]);
         let with_a_phone = [(1, 100), (10_000, 100)].map(|it| limit(it, true));
-        assert_eq!(with_a_phone, [Some(3.5e3), Some(1750.0)]);
+        assert_eq!(with_a_phone, [Some(3.5e3), Some(1500.0)]);
         let late_with_a_phone = [(300, 50), (300, 10)].map(|it| limit(it, true));
         assert_eq!(late_with_a_phone, [Some(3.5e3), Some(1e3)]);
     }

@@ -55,11 +55,12 @@ const PROBES: usize = 16;
 const STANDING: usize = 3;
 /// Backlog keeps this much room, in percent.
 const LEAST_ROOM: u8 = 10;
-/// The room that a crowd regains in each second, in percent.
-const REGAINED: f32 = 30.0;
+/// The room that a crowd regains in each second, in percent. Readers say that they are late only half a second after
+/// their limit was passed, and the queue by then grows with this.
+const REGAINED: f32 = 12.0;
 /// Each review takes away the share of the room by which the very late readers pass the first of these,
 /// but no more than the second.
-const LATE_SHARE: (f32, f32) = (0.01, 0.15);
+const LATE_SHARE: (f32, f32) = (0.015, 0.15);
 /// A server's readers have their full say if the largest crowd is at most this many times as many.
 const FULL_SAY: u64 = 4;
 
@@ -347,7 +348,8 @@ mod tests {
         assert!(after(0, 0.0) == 100 && after(2, 1.0) == 100 && after(10, SLOW_SAY) == 100);
         assert!((40..70).contains(&after(5, 1.0)));
         assert_eq!([after(99, 1.0), after(99, SLOW_SAY)], [LEAST_ROOM; 2]);
-        assert_eq!([0; 4].map(|late| after(late, 0.0))[3], 100);
+        let regained = [0; 9].map(|late| after(late, 0.0));
+        assert!(regained[2] < 50 && regained[8] == 100, "{regained:?}");
     }
 
     #[test]
@@ -378,7 +380,7 @@ mod tests {
             reviewed: Some((LEAST_ROOM.into(), now)),
             ..Room::default()
         };
-        for _ in 0..2 * PROBES {
+        for _ in 0..4 * PROBES {
             now += 2 * SAY_PERIOD / PROBES as u32;
             room.note(Lateness::default(), now);
         }
