@@ -180,14 +180,16 @@ impl Scheduler {
     /// How many times as large as at first the least share of backlog is.
     ///
     /// A storm's first seconds belong to its handshakes, retractions and views. One that lasts gets ever more, or
-    /// on a node whose live edits are always late it would take many minutes.
+    /// on a node whose live edits are always late it would take many minutes. It grows to a part of
+    /// what other programs leave of the cores. The same part of them all could be everything that the node gets.
     fn ageing(&self) -> f64 {
         let held = (self.held_back).map_or(Duration::ZERO, |(first, last)| last - first);
         let part = |it: Duration, (from, to): (Duration, Duration)| {
             it.saturating_sub(from).div_duration_f64(to - from).min(1.0)
         };
         let taken_back = part(self.signs.lateness(self.filled.0), OVERWHELMED);
-        1.0 + (AGED_SHARES - 1.0) * part(held, AGEING) * (1.0 - taken_back)
+        let most = (AGED_SHARES * (1.0 - self.signs.taken)).max(1.0);
+        1.0 + (most - 1.0) * part(held, AGEING) * (1.0 - taken_back)
     }
 }
 

@@ -123,6 +123,17 @@ fn the_least_share_of_backlog_grows_while_a_storm_lasts_and_is_as_before_for_the
 }
 
 #[test]
+fn that_share_grows_only_within_what_other_programs_leave() {
+    for (taken, shares) in [(0.5, AGED_SHARES / 2.0), (0.9, 1.0)] {
+        let mut node = Node::new(CORES as f64, 100 * MS);
+        node.scheduler.note_taken(taken);
+        node.part(40, edits(Grant::All, 25));
+        let least = Class::Backlog.terms().least;
+        assert_near(node.part(5, edits(Grant::All, 25)), shares * least);
+    }
+}
+
+#[test]
 fn that_growth_is_taken_back_for_as_long_as_live_edits_wait_for_seconds() {
     let (mut node, least) = (
         Node::new(CORES as f64, 100 * MS),
