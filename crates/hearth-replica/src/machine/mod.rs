@@ -231,7 +231,7 @@ impl Machine {
 
     /// A reader of a group's state as far as this node knows it to be agreed, which may be behind.
     pub fn group(&self, shard: ShardId, group: GroupId) -> Result<GroupReader, Error> {
-        self.replica(shard).lock().shard.group(group)
+        self.shard(shard).group(group)
     }
 
     /// A reader that also sees what is committed, but no majority has confirmed. No client may be told what it reads.
