@@ -48,7 +48,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [lagging-pile](lagging-pile.md): Why the hot group's backlog was left for last, and what the pace for phones costs
 - [late-host-backlog](late-host-backlog.md): Two floors for backlog that lost, what sets a storm's tail, and revisions' early texts
 - [waiting-for-cores](waiting-for-cores.md): Why a node's threads wait beside idle cores, and seven ways to schedule them
-- [hand-offs](hand-offs.md): A live edit's hand-offs, and why neither one thread nor weights were kept
+- [hand-offs](hand-offs.md): A live edit's hand-offs, the design with one thread that lost, and weights for a beat's threads
 - [beat](beat.md): One beat, and deciding before the commit
 - [threads](threads.md): Threads on two cores: who runs, and how often they wake
 - [long-commands](long-commands.md): Long commands, and what else an edit costs on its way to the log

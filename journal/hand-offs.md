@@ -1,4 +1,4 @@
-# A live edit's hand-offs: one thread lost, and so did weights
+# A live edit's hand-offs: one thread, and weights
 
 ## The problem
 
@@ -75,7 +75,7 @@ A second run took the winner apart. Its mean was 18, and each error is 0.7.
 
 [An earlier trial](waiting-for-cores.md) had found nothing in nice values. It had one to four slots for each.
 
-## Weights: built, and not kept
+## Weights
 
 We had the five threads of a beat ask for a nice value 5 below the process's. That takes root or `LimitNICE`.
 
@@ -108,7 +108,8 @@ The costs are in bold. Sockets and views waited longer while the cores were full
 | With the weights | 7.2; 9.5; 19.7 | 3 |
 | `4e27edfd`, with the same seed | 0.2; 1.9; 2.8 | 0 |
 
-The second row is older code, so it is not a true control. No promise was broken, and every retraction was hidden within 3 s. But a gain on cores that have room is not worth a loss in an overload.
+The second row is older code, so it is not a true control. No promise was broken, and every retraction was hidden within 3 s. So the weights must not be used by themselves.
+They need the threads that read relays' live links to be raised with them, which [the work on hot shards](hot-shards.md) took up.
 Two forms were not tried: raising only `gate` and `apply`, which cannot make work for themselves, and raising threads only while the cores have idle time.
 
 ## Locks that a wake-up turns round
@@ -130,6 +131,6 @@ During first views a revision had stood 4.6 ms longer than other edits at the me
 
 - **The hot group's backlog sets the visible p99.** In the full-size run it was 160 to 230 ms in the seconds when that backlog came fastest or in lumps, and 117 to 132 in those between. A send costs a relay about 10 µs and 0.45 µs for each KB,
   so at 7 GB a second a round takes over 30 ms, and the timed readers lag too. Draining in 45 s needs nearly that rate.
-- **A beat shares its cores with reads, at a weight of three to one.** That gives reads their least share on full cores, and costs a live edit about a third of its time in a storm. Less reading is the only cure that we found no fault with.
+- **A beat shares its cores with reads, which need their least share when those are full.** Without the weights that costs a live edit about a third of its time in a storm, and with them sockets and views wait longer.
 - **Ticks of 8 ms.** In calm, ticks of 4 ms took 3.1 ± 0.1 ms off a verdict, and 1.6 ± 0.1 off the way from a command to the relay. In a storm they gained only beside the weights, 3.2 ± 0.6 ms. Slots cannot show what they cost the drain, so we left the rule.
 - **The profile is flat.** Sends between nodes are a twentieth of a calm node, and no other call is as much. Encoding a request again to learn its size is under 0.01 of a node's cores, so we left it.
