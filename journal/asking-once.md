@@ -32,7 +32,7 @@ A relay gathered such questions for 10 ms. So one such text in a crowd's window 
 | Joining at p99, ms | 313; 326 | 315; 309 |
 | Clients' pings | 804; 714 | **5,176; 4,290** |
 
-We had not foreseen the pings. A client pings a server that owes it a reply and is silent for 80 ms, and dials another if the pong is late. A repeat now counts as backlog does. So it causes no ping, which a test shows.
+We had not foreseen the pings. A client pings a server that owes it a reply and is silent for 80 ms, and dials another if the pong is late. A repeat now counts as backlog does. With that the same two seeds had 796 and 704 pings, and the nodes took 4.7 and 4.5 s. That build also has other changes to the nodes.
 A client of 0.3.0 still sends that ping, unless frames are coming.
 
 ## An uncached text left before its entry came
