@@ -41,6 +41,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [overload](overload.md): Overload: who waits, and where
 - [credit](credit.md): One scheduler for a node's cores
 - [two-gates](two-gates.md): Where live edits waited in a storm, and what set the rate of draining
+- [storm-drain](storm-drain.md): What set the worst day's drain, and a pace that overshot
 - [classes](classes.md): The storm's first seconds: work by class, and a load tool that lied
 - [one-budget](one-budget.md): The single budget that classes replaced
 - [first-seconds](first-seconds.md): Saving through the storm and a failover
