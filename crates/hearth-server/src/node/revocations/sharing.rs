@@ -29,7 +29,7 @@ use tokio::time::{sleep, timeout};
 use super::lease::{LEASE_MS, Remainders, Words};
 use super::{PART_DEVICES, Place, Revoked};
 use crate::node::orders::Halts;
-use crate::node::{Lane, Message, Node, Ticks};
+use crate::node::{Lane, Message, Node};
 
 /// How often a node looks for a peer to ask, and how soon it repeats a question.
 pub(super) const TICK_MS: u64 = 100;
@@ -204,8 +204,7 @@ impl Node {
         let mut peers = self.revocations.hearing.peers.lock();
         let heard = peers.entry(peer).or_default();
         let is_told = heard.told >= now.spell;
-        // The last question may have left a little after its tick.
-        let pause_ms = if is_told { ASK_PERIOD_MS } else { TICK_MS } - TICK_MS / 10;
+        let pause_ms = if is_told { ASK_PERIOD_MS } else { TICK_MS };
         let is_due = heard.asked.spell < now.spell || heard.asked.ms + pause_ms <= now.ms;
         if is_due && (again || !is_told) {
             heard.asked = now;
@@ -427,18 +426,16 @@ pub(super) fn start(node: &Arc<Node>) {
 
 async fn keep_asking(node: Arc<Node>) {
     const TICKS: u64 = ASK_PERIOD_MS / TICK_MS;
-    let mut ticks = Ticks::new(Duration::from_millis(TICK_MS));
     // Each node begins its turns at another place.
     for tick in u64::from(node.id().0) * TICKS.. {
-        ticks.wait().await;
+        sleep(Duration::from_millis(TICK_MS)).await;
         node.ask_around((tick % TICKS == 0).then_some(tick / TICKS));
     }
 }
 
 async fn keep_storing(node: Arc<Node>) {
-    let mut ticks = Ticks::new(Duration::from_millis(TICK_MS));
     loop {
-        ticks.wait().await;
+        sleep(Duration::from_millis(TICK_MS)).await;
         node.store_revoked().await;
     }
 }
