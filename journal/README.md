@@ -103,6 +103,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [growth](growth.md): From three nodes to thirty
 - [neighbours](neighbours.md): A node's neighbours do not grow with the cluster
 - [costs-of-growth](costs-of-growth.md): What a node pays for the size of its cluster
+- [work-with-no-edit](work-with-no-edit.md): What relays and readers cost an idle node, and the wait across a kill
 - [whereabouts](whereabouts.md): Finding a body's holders in a large cluster
 - [slow-nodes](slow-nodes.md): Fewer leads for a slow node
 - [one-peers-trouble](one-peers-trouble.md): One peer's trouble stays with that peer

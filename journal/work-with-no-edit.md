@@ -16,7 +16,7 @@ The profile is flat, since each step finds its memory cold. So we counted wake-u
 | Routine probes wait for a tick | All relays pass them on at each twentieth of a second of the wall clock. Before, only one group's shared a round. |
 | One link keeps watch | Only silence on all links counts against a node, so one is pinged in each beat, on the wall clock. The others are pinged once or twice a second, and all of them as soon as that one misses a pong. A head counts as a pong. |
 | Polls wait for a tick | Relays begin their rounds at each half second, so a node confirms each feed twice a second, however many relays it has. |
-| Heartbeats and questions for leases fall on ticks | Heartbeats drift there by at most 10 ms in each. |
+| Heartbeats fall on ticks | They drift there by at most 10 ms in each. |
 
 ## What each gained
 
@@ -42,6 +42,9 @@ These are one node's figures for each second, as the mean of nine. Each column i
 
 The 8 cores were nearly full with edits, so those delays are mostly waits for a core.
 
+A second pair, in the other order and with 0.3% stolen at most, had 0.274 cores before and 0.125 after with no edits, and 4,951 and 2,090 packets. With edits it had 0.337 and 0.269 cores, and visible times of 66; 111 and 59; 94 ms.
+Its new program also put the questions for leases on ticks. That changed no count, and was taken out again.
+
 **The changes were not timed apart.** The counts separate some: the fall in pings is the third change's, and that in feeds and confirmations the fourth's. Sends for each confirmation, less 130 a second of heartbeats and leases, fell from 4.1 to 1.3, by the first two.
 Clients sent no more pings, although a routine probe may now wait 50 ms. Nothing here was run at full size.
 
@@ -49,6 +52,7 @@ Clients sent no more pings, although a routine probe may now wait 50 ms. Nothing
 
 - Every half second a node answers all relays' polls at once. At full size that is a burst of tens of milliseconds of processor time, by arithmetic.
 - A link on which nothing waits is pinged once a second, so it ends once its node is 2 s late, where it took 2.5.
+- On a crowded machine `a_relay_on_a_thin_line_passes_long_messages_both_ways` sent its text twice in 3 of 82 runs, and in 2 of 64 before. We infer that the test's line, whose lock is not fair, starves the other links.
 - Relays whose clocks disagree by more than a few milliseconds lose part of the saving.
 
 ## Options that lost on paper
