@@ -659,13 +659,14 @@ impl<'a> Board<'a> {
         )
     }
 
-    /// Passes the lead of a hot shard if that takes a quarter off either [crowding](Self::crowding), and adds nothing
-    /// to that of leads. The coolest shard gives way, and to the replica that follows least.
+    /// Passes the lead of a hot shard if that takes three tenths off either [crowding](Self::crowding), and adds nothing
+    /// to that of leads. So three shards' work on a node is evened to two, but two are not traded for two unless one is
+    /// far cooler. The coolest shard gives way, and to the replica that follows least.
     fn pass_hot_lead(&mut self) -> Option<()> {
         let hot = self.lead_passes().filter(|it| self.outlook.is_hot(it.0));
         let worthwhile = hot.filter_map(|(shard, _, from, to)| {
             let (before, after) = (self.crowding(shard, from), self.crowding(shard, to));
-            let is_less = |after: u64, before: u64| 4 * after <= 3 * before;
+            let is_less = |after: u64, before: u64| 10 * after <= 7 * before;
             let parts_leads = is_less(after.0, before.0);
             let cost = (!parts_leads, after, self.share(to).heat, shard, to);
             (parts_leads || after.0 <= before.0 && is_less(after.1, before.1)).then_some(cost)

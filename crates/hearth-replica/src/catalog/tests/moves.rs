@@ -545,9 +545,9 @@ fn hot_leads_part_in_a_surge_with_no_copy_and_stay_while_their_heat_wavers() {
         let leaders = hot.map(|it| world.roles(it)[0]);
         assert_eq!(BTreeSet::from(leaders).len(), 3, "{hot:?}");
         for heats in [
-            [1_600, 2_000, 2_400],
-            [2_400, 1_600, 2_000],
-            [2_000, 2_400, 1_600],
+            [1_000, 2_000, 2_000],
+            [2_000, 1_000, 2_000],
+            [2_000, 2_000, 1_000],
         ] {
             world.outlook.heats = hot.into_iter().zip(heats).collect();
             assert!(world.is_still(), "{hot:?} {heats:?}");

@@ -147,7 +147,8 @@ impl Steward {
         for change in &changes {
             if let Change::Move(shard, placement, lenders) = change {
                 let (from, to) = (&catalog.placements()[shard].nodes, &placement.nodes);
-                tracing::info!(%shard, ?from, ?to, ?lenders, "moving a shard");
+                let heat = census.outlook.heats.get(shard);
+                tracing::info!(%shard, ?from, ?to, ?lenders, heat, "moving a shard");
             }
         }
         // A node that no placement names goes on voting until its shards have settled.
