@@ -158,7 +158,17 @@ impl Laggards {
 impl Steward {
     pub(super) async fn answer(self: Arc<Self>) -> Answer {
         let node = &self.node;
-        let status = node.status().await;
+        // On full cores each wait for the consensus thread is long, and a node that answers late counts as away.
+        let asked = node.with_consensus(|it| {
+            let holdups = Holdups {
+                waits: it.awaited().into_keys().collect(),
+                empty: it.empty_to_excuse(),
+            };
+            let standings = Vec::from_iter(it.standings());
+            (Some(it.folder()), it.is_held_up(), holdups, Some(standings))
+        });
+        let (status, asked) = tokio::join!(node.status(), asked);
+        let (folder, is_held_up, holdups, standings) = asked.unwrap_or_default();
         let disputed = status.replicas.iter().filter(|(_, it)| it.disputed);
         let disputed = disputed.map(|(shard, _)| *shard).collect();
         let replicas = status.replicas.into_iter();
@@ -173,26 +183,18 @@ impl Steward {
         let catalog = node.catalog();
         let mut stranded = Vec::from_iter(catalog.placements().keys().copied());
         stranded.retain(|it| node.route(*it).leader.is_none() && self.bodies.has_any(*it));
-        let folder = node.with_consensus(|it| it.folder()).await;
-        let is_held_up = node.with_consensus(|it| it.is_held_up()).await;
-        let holdups = node.with_consensus(|it| Holdups {
-            waits: it.awaited().into_keys().collect(),
-            empty: it.empty_to_excuse(),
-        });
-        let holdups = holdups.await.unwrap_or_default();
-        let standings = node.with_consensus(|it| Vec::from_iter(it.standings()));
         let nodes = catalog.nodes().keys().copied();
         let is_unlinked =
             |it: &NodeId| self.away_s(*it) >= CALL_OFF_S && !node.peers().linked().contains(it);
         Answer {
-            is_held_up: is_held_up == Some(true),
+            is_held_up,
             unlinked: nodes.filter(is_unlinked).collect(),
             linked: node.peers().linked(),
             has_room: (node.data().free_bytes()).is_ok_and(|free| free >= ROOM_BYTES),
             erasing: self.bodies.erasing(),
             awaits: status.awaits,
             holdups,
-            standings: standings.await,
+            standings,
             rate: self.meter.rate(),
             disputed,
             led: led.collect(),
