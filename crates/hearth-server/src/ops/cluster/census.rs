@@ -117,6 +117,8 @@ pub(super) struct Census {
     /// Those of each node that has answered.
     standings: BTreeMap<NodeId, BTreeMap<ShardId, Standing>>,
     pub(super) rates: BTreeMap<NodeId, u64>,
+    /// What each shard's replicas have said of its heat, in order.
+    heats: BTreeMap<ShardId, Vec<u64>>,
     pub(super) efforts: Efforts,
     pub(super) disputed: BTreeSet<ShardId>,
     /// Each shard's term and leader.
@@ -277,6 +279,7 @@ impl Steward {
             empty: BTreeSet::new(),
             standings: BTreeMap::new(),
             rates: BTreeMap::new(),
+            heats: BTreeMap::new(),
             efforts: Efforts::new(),
             disputed: BTreeSet::new(),
             leaders: BTreeMap::new(),
@@ -339,6 +342,12 @@ fn moves_in(catalog: &Catalog) -> u64 {
     catalog.placements().values().map(|it| it.version).sum()
 }
 
+/// Adds one replica's word to the others', and gives their median. One that catches up sees many times the heat.
+fn add_heat(heats: &mut Vec<u64>, heat: u64) -> u64 {
+    heats.insert(heats.partition_point(|it| *it < heat), heat);
+    heats.get(heats.len() / 2).copied().unwrap_or(heat)
+}
+
 impl Census {
     fn add(&mut self, node: NodeId, answer: Answer) -> Health {
         self.erasing.insert(node, answer.erasing);
@@ -365,8 +374,8 @@ impl Census {
             *known = load.max(*known);
         }
         for (shard, heat) in answer.heats {
-            let known = self.outlook.heats.entry(shard).or_default();
-            *known = heat.max(*known);
+            let heat = add_heat(self.heats.entry(shard).or_default(), heat);
+            self.outlook.heats.insert(shard, heat);
         }
         for (shard, effort) in answer.efforts {
             self.efforts.entry(shard).or_default().push((node, effort));
@@ -443,6 +452,13 @@ mod tests {
         };
         let all = [(sound, knows), (rebooted, waits)];
         assert!(awaited_empty_nodes(&all).eq([(rebooted, emptied)]));
+    }
+
+    #[test]
+    fn a_replica_that_catches_up_does_not_make_its_shard_hotter() {
+        let mut heats = Vec::new();
+        let so_far = [12_000, 1_800, 1_700].map(|it| add_heat(&mut heats, it));
+        assert_eq!(so_far, [12_000, 12_000, 1_800]);
     }
 
     #[test]
