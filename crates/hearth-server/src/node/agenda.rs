@@ -1,8 +1,5 @@
 //! Which shard an apply thread works on next.
 //!
-//! Any thread takes any shard, but a shard is *busy* while one has it. So no hot shard waits for another
-//! shard's command while a thread is idle.
-//!
 //! A shard's tasks keep their order, but shards need not: a live command or a read should not wait
 //! for other shards' backlog, however long that has waited. So live tasks go first, their shards
 //! in turn, and only a flood of them must stop now and then to leave the rest a share.
@@ -15,7 +12,7 @@
 
 use std::collections::VecDeque;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Task;
 use hearth_replica::machine::Command;
@@ -41,8 +38,6 @@ pub(super) struct Agenda {
     /// The tasks that show results.
     results: VecDeque<Work>,
     shards: HashMap<ShardId, Tasks>,
-    /// The shards that a task has been taken from, until they are [released](Self::release).
-    busy: HashSet<ShardId>,
     /// The shards that have a live task, in turn, each with the number of its last.
     live: VecDeque<Place>,
     /// The other tasks, in order of arrival. It never starts with one that was taken.
@@ -64,7 +59,7 @@ struct Tasks {
 
 impl Agenda {
     pub(super) fn push(&mut self, work: Work) {
-        if is_result(&work) {
+        if matches!(work.task, Task::Show { .. } | Task::Commit { .. }) {
             return self.results.push_back(work);
         }
         let is_live_command = is_live_command(&work);
@@ -84,17 +79,17 @@ impl Agenda {
 
     /// The next task, and whether it is live or stands in the way of one that is.
     pub(super) fn pop(&mut self) -> Option<(Work, bool)> {
-        if let Some(work) = self.take_result(None) {
+        if let Some(work) = self.results.pop_front() {
             return Some((work, true));
         }
-        let (shard, is_live) = self.next_in_turn()?;
+        let is_live = self.is_live_next();
         let hottest = self.hottest().filter(|_| is_live);
+        let line = if is_live { &self.live } else { &self.patient };
+        let shard = hottest.or(line.front().map(|it| it.0))?;
         if is_live && hottest.is_none() {
-            let turn = self.live.iter().position(|it| it.0 == shard)?;
-            let place = self.live.remove(turn)?;
-            self.live.push_back(place);
+            self.live.rotate_left(1);
         }
-        let work = self.take(hottest.unwrap_or(shard), is_live)?;
+        let work = self.take(shard, is_live)?;
         self.owed_bytes = match hottest {
             Some(_) => self.owed_bytes.saturating_sub(size_bytes(&work)),
             None => size_bytes(&work),
@@ -102,57 +97,26 @@ impl Agenda {
         Some((work, is_live))
     }
 
-    /// The next task that should not wait for a command of backlog, which the caller has paused in its `own` shard.
+    /// The next task that should not wait for a command of backlog, which is running in `busy`.
     #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
-    pub(super) fn pop_past(&mut self, own: ShardId) -> Option<Work> {
-        if let Some(work) = self.take_result(Some(own)) {
-            return Some(work);
+    pub(super) fn pop_past(&mut self, busy: ShardId) -> Option<Work> {
+        if self.has_results() {
+            return self.results.pop_front();
         }
-        let may_pass = |shard: &ShardId| {
+        let may_pass = |(shard, _): &&Place| {
             let tasks = &self.shards[shard];
-            let is_quick = |(work, is_live): &(_, bool)| *is_live || !is_long(work);
-            tasks.live_commands > 0 && tasks.left.front().is_some_and(is_quick)
+            let is_quick =
+                |(work, is_live): &(_, bool)| *is_live || size_bytes(work) <= SHORT_BYTES;
+            *shard != busy && tasks.live_commands > 0 && tasks.left.front().is_some_and(is_quick)
         };
-        let shard = self.free(&self.live).find(may_pass)?;
-        (self.live_lead_bytes < LIVE_LEAD_BYTES).then(|| self.take(shard, true))?
-    }
-
-    /// Lets any thread take the shard's next task.
-    pub(super) fn release(&mut self, shard: ShardId) {
-        self.busy.remove(&shard);
-    }
-
-    fn take_result(&mut self, own: Option<ShardId>) -> Option<Work> {
-        let may_take = |it: &Work| Some(it.shard) == own || !self.busy.contains(&it.shard);
-        let work = (self.results).remove(self.results.iter().position(may_take)?)?;
-        self.busy.insert(work.shard);
-        Some(work)
-    }
-
-    /// The shards of those tasks in `line` that are left, unless they are busy.
-    #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
-    fn free(&self, line: &VecDeque<Place>) -> impl Iterator<Item = ShardId> {
-        let is_free = |(shard, number): &&Place| {
-            !self.busy.contains(shard) && *number >= self.shards[shard].taken
-        };
-        line.iter().filter(is_free).map(|it| it.0)
-    }
-
-    /// The shard whose turn it is, and whether that is for a live task.
-    fn next_in_turn(&self) -> Option<(ShardId, bool)> {
-        let live = self.free(&self.live).next().map(|it| (it, true));
-        let patient = || self.free(&self.patient).next().map(|it| (it, false));
-        match self.live_lead_bytes < LIVE_LEAD_BYTES {
-            true => live.or_else(patient),
-            false => patient().or(live),
-        }
+        let (shard, _) = *self.live.iter().find(may_pass)?;
+        self.is_live_next().then(|| self.take(shard, true))?
     }
 
     #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
     fn take(&mut self, shard: ShardId, is_live: bool) -> Option<Work> {
         let tasks = self.shards.get_mut(&shard)?;
         let (work, is_live_command) = tasks.left.pop_front()?;
-        self.busy.insert(shard);
         tasks.taken += 1;
         tasks.live_commands -= usize::from(is_live_command);
         let is_taken = |(shard, number): &mut Place| *number < self.shards[shard].taken;
@@ -160,7 +124,7 @@ impl Agenda {
         while self.patient.pop_front_if(is_taken).is_some() {}
         self.live_lead_bytes = match is_live {
             _ if self.patient.is_empty() => 0,
-            true => self.live_lead_bytes.min(LIVE_LEAD_BYTES) + size_bytes(&work),
+            true => self.live_lead_bytes + size_bytes(&work),
             false => (self.live_lead_bytes).saturating_sub(LIVE_SHARES * size_bytes(&work)),
         };
         Some(work)
@@ -169,27 +133,30 @@ impl Agenda {
     /// The hottest shard, if it is owed anything.
     #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
     fn hottest(&self) -> Option<ShardId> {
-        let shards = self.free(&self.live).take_while(|_| self.owed_bytes > 0);
-        let heats = shards.map(|shard| (self.shards[&shard].live_commands, shard));
+        let shards = self.live.iter().take_while(|_| self.owed_bytes > 0);
+        let heats = shards.map(|(shard, _)| (self.shards[shard].live_commands, *shard));
         let (commands, shard) = heats.max()?;
         (commands >= HOT_COMMANDS).then_some(shard)
     }
 
-    /// Whether [`Self::pop`] would give a task.
-    pub(super) fn has_next(&self) -> bool {
-        let is_free = |it: &Work| !self.busy.contains(&it.shard);
-        self.results.iter().any(is_free) || self.next_in_turn().is_some()
+    pub(super) fn has_results(&self) -> bool {
+        !self.results.is_empty()
     }
-}
 
-/// Whether a task shows results, which takes no time.
-pub(super) fn is_result(work: &Work) -> bool {
-    matches!(work.task, Task::Show { .. } | Task::Commit { .. })
-}
+    /// Whether the next task is a live command, or a result that takes no time.
+    #[expect(clippy::indexing_slicing, reason = "no shard is ever forgotten")]
+    pub(super) fn is_quick_next(&self) -> bool {
+        let is_quick = |(shard, _): &Place| self.shards[shard].left.front().is_some_and(|it| it.1);
+        self.has_results() || self.is_live_next() && self.live.front().is_some_and(is_quick)
+    }
 
-/// Whether others should not be left to wait for a task.
-pub(super) fn is_long(work: &Work) -> bool {
-    size_bytes(work) > SHORT_BYTES
+    fn is_live_next(&self) -> bool {
+        !self.live.is_empty() && self.live_lead_bytes < LIVE_LEAD_BYTES
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.live.is_empty() && self.patient.is_empty() && self.results.is_empty()
+    }
 }
 
 pub(super) fn is_live_command(work: &Work) -> bool {
@@ -236,12 +203,9 @@ mod tests {
     }
 
     fn drain(mut agenda: Agenda) -> Vec<u64> {
-        let next = || {
-            let (work, _) = agenda.pop()?;
-            agenda.release(work.shard);
-            Some(index_of(work))
-        };
-        std::iter::from_fn(next).collect()
+        let order = std::iter::from_fn(|| Some(index_of(agenda.pop()?.0))).collect();
+        assert!(agenda.is_empty());
+        order
     }
 
     fn order(commands: &[(u16, bool)]) -> Vec<u64> {
@@ -256,38 +220,10 @@ mod tests {
             (SHORT_BYTES, vec![4], vec![0, 1, 2, 3]),
         ] {
             let mut agenda = agenda_of(&commands, size_bytes);
-            agenda.busy.insert(ShardId(1));
-            let next = || {
-                agenda
-                    .pop_past(ShardId(1))
-                    .inspect(|it| agenda.release(it.shard))
-            };
-            let passing = std::iter::from_fn(next);
+            let passing = std::iter::from_fn(|| agenda.pop_past(ShardId(1)));
             assert_eq!(Vec::from_iter(passing.map(index_of)), passed);
-            agenda.release(ShardId(1));
             assert_eq!(drain(agenda), left);
         }
-    }
-
-    #[test]
-    fn threads_take_different_shards_and_none_is_idle_while_a_free_shard_has_a_task() {
-        let commands = [(1, true), (1, true), (3, true), (3, false), (5, false)];
-        let mut agenda = agenda_of(&commands, 4000);
-        let taken = std::iter::from_fn(|| Some(index_of(agenda.pop()?.0)));
-        assert_eq!(Vec::from_iter(taken), [0, 2, 4]);
-        assert!(!agenda.has_next());
-        agenda.release(ShardId(3));
-        assert_eq!(drain(agenda), [3]);
-    }
-
-    #[test]
-    fn a_busy_shards_results_go_only_to_the_thread_that_has_it() {
-        let mut agenda = agenda_of(&[(1, false)], 4000);
-        let (running, _) = agenda.pop().unwrap();
-        let task = Task::Commit { index: 0 };
-        agenda.push(Work { task, ..running });
-        assert!(agenda.pop().is_none() && agenda.pop_past(ShardId(2)).is_none());
-        assert!(agenda.pop_past(ShardId(1)).is_some());
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! The threads that run the machine: some apply commands, and one does its background work.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -9,13 +11,11 @@ use hearth_core::GroupId;
 use hearth_replica::ShardId;
 use hearth_replica::consensus::Task;
 use hearth_replica::machine::{Ahead, Applied, Entries, Outcome, Pause};
-use parking_lot::Mutex;
 
 use super::Node;
-use super::agenda::{is_live_command, is_result};
+use super::agenda::{Agenda, is_live_command};
 use super::driver::{Waiter, Work};
 use super::herald::Herald;
-use super::pool::Pool;
 use super::pressure::{Gauge, thread_time};
 use super::proposal::{Addition, Fate, Origin, Replies};
 use super::strangers::Strangers;
@@ -25,6 +25,8 @@ use crate::node::attest;
 const AHEAD_POSTS: usize = 4;
 /// Results wait at most this long for those of further live commands.
 const RESULTS_WAIT: Duration = Duration::from_millis(1);
+/// How often a thread that holds back a parked shard's tasks looks whether it may go on.
+const PARKED_PERIOD: Duration = Duration::from_millis(2);
 /// After a round, the disk is left to the log and the texts for this many times as long as the round waited.
 const REST_SHARES: u32 = 3;
 /// But for no longer than this.
@@ -32,10 +34,8 @@ const LONGEST_REST: Duration = Duration::from_secs(2);
 /// How often the background thread sees to the machine's upkeep.
 const UPKEEP_PERIOD: Duration = Duration::from_secs(1);
 
-/// What all the apply threads work with.
 pub(super) struct Applier {
     pub(super) node: Arc<Node>,
-    pub(super) pool: Arc<Pool>,
     pub(super) herald: Arc<Herald>,
     pub(super) strangers: Arc<Strangers>,
     /// Wakes the background thread.
@@ -43,69 +43,100 @@ pub(super) struct Applier {
     /// Takes cold posts to the thread that reads ahead.
     pub(super) ahead: SyncSender<Arc<Ahead>>,
     /// How long each shard's last command waited to be applied.
-    pub(super) queued: Mutex<HashMap<ShardId, Duration>>,
-    /// The threads share these, so that a shard's fates leave in order.
-    pub(super) replies: Mutex<Replies>,
+    pub(super) queued: RefCell<HashMap<ShardId, Duration>>,
+    /// The tasks of each shard whose state is being replaced, in order.
+    pub(super) held: RefCell<BTreeMap<ShardId, VecDeque<Work>>>,
 }
 
 impl Applier {
     /// Does the work that consensus hands out, until consensus stops.
-    pub(super) fn run(&self) -> anyhow::Result<()> {
-        let (mut gauge, machine) = (Gauge::new(&self.node.pressure), &self.node.machine);
-        while self.pool.wait() {
-            let (mut next, mut passed_on) = (self.pool.take(None, machine), Instant::now());
-            while let Some((work, was_live)) = next {
-                let began = Instant::now();
-                if was_live && work.task.command().is_some() {
-                    self.node.credit.note_live();
-                }
-                let (shard, gives_way, mut passed) = (work.shard, !is_live_command(&work), Ok(()));
-                self.perform(work, &mut || {
-                    if gives_way && passed.is_ok() {
-                        passed = self.let_pass(shard);
+    pub(super) fn run(&self, work: Receiver<Vec<Work>>) -> anyhow::Result<()> {
+        let (mut agenda, mut replies) = (Agenda::default(), Replies::default());
+        let (mut gauge, mut passed_on) = (Gauge::new(&self.node.pressure), Instant::now());
+        loop {
+            self.resume_parked(&mut replies)?;
+            let arrived = match agenda.is_empty() {
+                true if self.held.borrow().is_empty() => work.recv().map_err(TryRecvError::from),
+                true => work
+                    .recv_timeout(PARKED_PERIOD)
+                    .or_else(|_| work.try_recv()),
+                false => work.try_recv(),
+            };
+            let now = Instant::now();
+            match arrived {
+                Ok(batch) => {
+                    if agenda.is_empty() {
+                        passed_on = now;
                     }
-                })?;
-                passed?;
-                gauge.note_task(began);
-
-                next = self.pool.take(Some(shard), machine);
-                let coming = next.as_ref().map(|it| &it.0);
-                let is_quick = coming.is_some_and(|it| is_result(it) || is_live_command(it));
-                if !is_quick || passed_on.elapsed() >= RESULTS_WAIT {
-                    self.herald.pass_on_results();
-                    passed_on = Instant::now();
+                    let more = work.try_iter().flatten();
+                    batch
+                        .into_iter()
+                        .chain(more)
+                        .for_each(|work| agenda.push(work));
                 }
-                self.send_replies_before(coming);
+                Err(TryRecvError::Empty) => {}
+                Err(TryRecvError::Disconnected) => return Ok(()),
             }
-        }
-        Ok(())
-    }
-
-    /// Does what should not wait for the command that has paused in this thread's `own` shard.
-    fn let_pass(&self, own: ShardId) -> anyhow::Result<()> {
-        let machine = &self.node.machine;
-        let mut next = self.pool.take_past(own, None, machine);
-        while let Some(work) = next {
-            if work.task.command().is_some() {
+            let Some((next, was_live)) = agenda.pop() else {
+                continue;
+            };
+            if was_live && next.task.command().is_some() {
                 self.node.credit.note_live();
             }
-            let shard = work.shard;
-            self.perform(work, &mut || {})?;
-            next = self.pool.take_past(own, Some(shard), machine);
-            self.send_replies_before(next.as_ref());
+            let (shard, gives_way, mut passed) = (next.shard, !is_live_command(&next), Ok(()));
+            self.perform(next, &mut replies, &mut || {
+                if gives_way && passed.is_ok() {
+                    work.try_iter().flatten().for_each(|work| agenda.push(work));
+                    passed = self.let_pass(&mut agenda, shard);
+                }
+            })?;
+            passed?;
+            gauge.note_task(now);
+
+            if !agenda.is_quick_next() || passed_on.elapsed() >= RESULTS_WAIT {
+                self.herald.pass_on_results();
+                passed_on = Instant::now();
+            }
+            if !agenda.has_results() {
+                replies.send(&self.node.peers);
+            }
+        }
+    }
+
+    /// Does what should not wait for the command that has paused in `busy`.
+    fn let_pass(&self, agenda: &mut Agenda, busy: ShardId) -> anyhow::Result<()> {
+        let mut replies = Replies::default();
+        while let Some(next) = agenda.pop_past(busy) {
+            if next.task.command().is_some() {
+                self.node.credit.note_live();
+            }
+            self.perform(next, &mut replies, &mut || {})?;
+            if !agenda.has_results() {
+                replies.send(&self.node.peers);
+            }
         }
         self.herald.pass_on_results();
         Ok(())
     }
 
-    /// Results that follow each other share their messages.
-    fn send_replies_before(&self, next: Option<&Work>) {
-        if !next.is_some_and(is_result) {
-            self.replies.lock().send(&self.node.peers);
+    /// Does the tasks that were held back, of the shards that have their new state.
+    fn resume_parked(&self, replies: &mut Replies) -> anyhow::Result<()> {
+        let is_free = |shard: &ShardId, _: &mut _| !self.node.machine.is_parked(*shard);
+        let free = Vec::from_iter(self.held.borrow_mut().extract_if(.., is_free));
+        for (_, tasks) in free {
+            (tasks.into_iter()).try_for_each(|work| self.perform(work, replies, &mut || {}))?;
+            self.herald.pass_on_results();
+            replies.send(&self.node.peers);
         }
+        Ok(())
     }
 
-    fn perform(&self, work: Work, pause: Pause) -> anyhow::Result<()> {
+    fn perform(&self, work: Work, replies: &mut Replies, pause: Pause) -> anyhow::Result<()> {
+        if self.held.borrow().contains_key(&work.shard) || self.node.machine.is_parked(work.shard) {
+            let mut held = self.held.borrow_mut();
+            held.entry(work.shard).or_default().push_back(work);
+            return Ok(());
+        }
         let began = is_live_command(&work).then(thread_time);
         let Work {
             shard,
@@ -117,7 +148,7 @@ impl Applier {
             hearth_client::count!("shards_rewound");
         }
         if task.command().is_some() {
-            self.queued.lock().insert(shard, handed_out.elapsed());
+            self.queued.borrow_mut().insert(shard, handed_out.elapsed());
         }
         let helper = |ahead: &Arc<Ahead>| {
             if ahead.post_count() >= AHEAD_POSTS {
@@ -137,7 +168,7 @@ impl Applier {
                     .charge(shard, applied.strangers, waiter.is_some());
                 if let Some(Waiter::Proposals(parts, grant)) = waiter {
                     drop(grant);
-                    self.answer(shard, applied, &parts);
+                    self.answer(shard, applied, &parts, replies);
                 }
             }
             (Outcome::Unchecked(applied), None) => {
@@ -154,7 +185,6 @@ impl Applier {
                 }
                 // The replica is being rebuilt, so the answers must come from another.
                 if let Some(Waiter::Proposals(parts, _)) = waiter {
-                    let mut replies = self.replies.lock();
                     (parts.iter()).for_each(|(origin, _)| replies.push(*origin, Fate::NotLeader));
                 }
             }
@@ -163,14 +193,20 @@ impl Applier {
     }
 
     /// Gives each proposal of a command its own answers.
-    fn answer(&self, shard: ShardId, mut applied: Applied, parts: &[(Origin, usize)]) {
+    fn answer(
+        &self,
+        shard: ShardId,
+        mut applied: Applied,
+        parts: &[(Origin, usize)],
+        replies: &mut Replies,
+    ) {
         let is_attested = parts.iter().any(|(origin, _)| origin.attest);
         let groups = applied.groups.iter().filter(|_| is_attested);
         let mut added =
             Vec::from_iter(groups.filter_map(|(id, entries)| self.addition(shard, *id, entries)));
-        let queued = *self.queued.lock().entry(shard).or_default();
+        let queued = *self.queued.borrow_mut().entry(shard).or_default();
         let intakes = Vec::from_iter(parts.iter().map(|_| self.herald.intake(shard, &applied)));
-        let (mut answers, mut replies) = (applied.answers.drain(..), self.replies.lock());
+        let mut answers = applied.answers.drain(..);
         for ((&(origin, runs), intake), place) in parts.iter().zip(intakes).zip(1..) {
             let added = match origin.attest {
                 true if place == parts.len() => std::mem::take(&mut added),

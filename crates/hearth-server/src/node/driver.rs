@@ -20,7 +20,6 @@ use super::agenda::command_of;
 use super::alarm::Alarm;
 use super::beat::Beat;
 use super::herald::Herald;
-use super::pool::Supply;
 use super::pressure::{Crowding, Tick};
 use super::proposal::{Origin, Proposal, Proposals, Replies, Succession};
 use super::strangers::{Grant, Strangers};
@@ -73,7 +72,8 @@ pub(super) struct Driver {
     pub(super) node: Arc<Node>,
     pub(super) consensus: Consensus,
     pub(super) jobs: Sender<wal::Job>,
-    pub(super) work: Supply,
+    /// One for each apply thread. A shard's tasks always go to the same.
+    pub(super) work: Vec<Sender<Vec<Work>>>,
     pub(super) herald: Arc<Herald>,
     pub(super) strangers: Arc<Strangers>,
     /// Whether the plan for founding is still in the data folder.
@@ -344,25 +344,29 @@ impl Driver {
         Ok(())
     }
 
+    #[expect(clippy::indexing_slicing, reason = "there is a batch for each thread")]
     fn hand_out(&mut self, tasks: Vec<(ShardId, Task)>) {
-        if tasks.is_empty() {
-            return;
-        }
+        let mut batches: Vec<_> = self.work.iter().map(|_| Vec::new()).collect();
         let handed_out = Instant::now();
-        let work = |(shard, task)| {
+        for (shard, task) in tasks {
             let token = match task {
                 Task::Show { token, .. } => token,
                 Task::Read(token) => Some(token),
                 _ => None,
             };
-            Work {
+            let waiter = token.and_then(|token| self.waiters.remove(&token));
+            batches[usize::from(shard.0) % self.work.len()].push(Work {
                 shard,
                 task,
-                waiter: token.and_then(|token| self.waiters.remove(&token)),
+                waiter,
                 handed_out,
+            });
+        }
+        for (applier, batch) in self.work.iter().zip(batches) {
+            if !batch.is_empty() {
+                applier.send(batch).ok();
             }
-        };
-        self.work.add(tasks.into_iter().map(work).collect());
+        }
     }
 
     fn announce(&mut self, events: Vec<Event>) {

@@ -34,7 +34,6 @@ mod mend;
 mod mesh;
 pub(crate) mod orders;
 mod peers;
-mod pool;
 mod pressure;
 pub(crate) mod proposal;
 pub(crate) mod restored;

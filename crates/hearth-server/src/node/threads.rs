@@ -18,7 +18,6 @@ use super::apply::{self, Applier};
 use super::driver::{self, Driver, Input};
 use super::herald::Herald;
 use super::mesh::{Dialer, Mesh, Newcomers};
-use super::pool::Supply;
 use super::revocations::{self, Revocations};
 use super::strangers::Strangers;
 use super::{Folder, Node, Observer, Peers, Pressure, audit, directory};
@@ -175,19 +174,22 @@ impl Opened {
             wanted.into_iter().for_each(|posts| posts.read());
             Ok(())
         })?;
-        let work = Supply(Arc::default());
-        let applier = Arc::new(Applier {
-            node: node.clone(),
-            pool: work.0.clone(),
-            herald: herald.clone(),
-            strangers: strangers.clone(),
-            background,
-            ahead,
-            queued: Default::default(),
-            replies: Default::default(),
-        });
-        for applier in vec![applier; appliers] {
-            threads.spawn("apply", Priority::Working, move |_| applier.run())?;
+        let mut work = Vec::new();
+        for _ in 0..appliers {
+            let (sender, waiting_work) = mpsc::channel();
+            work.push(sender);
+            let applier = Applier {
+                node: node.clone(),
+                herald: herald.clone(),
+                strangers: strangers.clone(),
+                background: background.clone(),
+                ahead: ahead.clone(),
+                queued: Default::default(),
+                held: Default::default(),
+            };
+            threads.spawn("apply", Priority::Working, move |_| {
+                applier.run(waiting_work)
+            })?;
         }
 
         let driver = Driver {
