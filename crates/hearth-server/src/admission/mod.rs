@@ -137,7 +137,7 @@ impl Admission {
         for number in 0..self.inboxes.len() {
             let (admission, runtime) = (self.clone(), tokio::runtime::Handle::current());
             let (name, priority) = match Tempo::of_gate(number) {
-                Tempo::Live => ("gate", Priority::Working),
+                Tempo::Live => ("gate", Priority::Deciding),
                 Tempo::Backlog => ("backlog", Priority::Answering),
             };
             threads.spawn(name, priority, move |_| {

@@ -187,7 +187,7 @@ impl Opened {
                 queued: Default::default(),
                 held: Default::default(),
             };
-            threads.spawn("apply", Priority::Working, move |_| {
+            threads.spawn("apply", Priority::Deciding, move |_| {
                 applier.run(waiting_work)
             })?;
         }
