@@ -85,6 +85,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [signed-heads](signed-heads.md): A view is fresh only on the host's word
 - [replay](replay.md): Replaying and auditing a whole log
 - [relays-follow-leads](relays-follow-leads.md): Only the nodes decide that a leader has failed
+- [hot-shards](hot-shards.md): Hot groups that share a node, on cores that are full
 
 ## Connections and failover
 

@@ -67,6 +67,7 @@ The cost is in commands: each gate makes its own for each shard, so most hold on
 
 Load was the median of five minutes, so that a storm moves nothing. Counting only live edits lets fifteen seconds do, and the smaller of two hot shards now leaves after about nine. Evening out still goes by the slow figure and would send it
 back, so it may move a hot shard only to a cooler node. A move must take a quarter off the load, so a cluster that is hot everywhere stays still. We did not measure saved p99 during such a move.
+[Passing leads](hot-shards.md) has since replaced these copies.
 
 A relay does not yet shed readers. It could send a few `#slow`, which leaves no gap, but it must first learn that another relay has room. When all are full, as on the worst day, moves only add handshakes.
 

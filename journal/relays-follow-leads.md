@@ -73,9 +73,8 @@ The live window now shrinks only for the queue that the node's own network has, 
 
 No run left an edit without a verdict, so the old program did not stand still on this machine. Which rule of timing was missed was not kept.
 
-**In two runs of three, live edits from before the storm waited up to 37 s, which the old program never did. The cause is not known.** No guest moved in them.
-Our guess is that hot groups shared a leader or its core, since the first run had two late copies and one that was on time. The old relays would have left such a leader, and so spread its checks over the followers' gates.
-The open live window, or another change in that commit, could be the cause too. Each node's `live_answers.*` and `edits_proposed`, with the hot shards' leaders, would tell.
+**In two runs of three, live edits from before the storm waited up to 37 s, which the old program never did.** No guest moved in them.
+[The cause](hot-shards.md) is that the leader's gate and sockets get too little of a full core.
 
 ### Failover
 
