@@ -38,6 +38,8 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Writing under load
 
 - [where-the-time-goes](where-the-time-goes.md): The main job's time, beside its limits
+- [time-on-three-and-nine-nodes](time-on-three-and-nine-nodes.md): The same before and after the work on speed since 0.3.0, and what stands in the way
+- [checking-the-speed-work](checking-the-speed-work.md): An outside trial of that work, under faults
 - [overload](overload.md): Overload: who waits, and where
 - [credit](credit.md): One scheduler for a node's cores
 - [two-gates](two-gates.md): Where live edits waited in a storm, and what set the rate of draining

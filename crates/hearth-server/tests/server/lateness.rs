@@ -191,6 +191,23 @@ async fn a_relay_reports_an_outage_when_most_of_its_nodes_are_down_and_when_all_
     }
 }
 
+/// A personal server's first message is for a node, and nothing behind that is read.
+#[tokio::test]
+async fn a_relay_with_no_node_reports_the_outage_to_a_client_that_begins_by_writing() {
+    let (mut cluster, _, owner, group) = founded(3).await;
+    let relay = cluster.relay(&[1, 2, 3].map(|it| cluster.address(it)));
+    let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+    reader.head().await;
+    (1..=3).for_each(|node| cluster.kill(node));
+    eventually("it says that it is cut off", async || {
+        let mut client = connect(relay.address()).await;
+        client.send_runs(&owner.posts(group, 1)).await;
+        while !matches!(client.receive_any().await?, ServerMessage::CutOff(_)) {}
+        Some(())
+    })
+    .await;
+}
+
 /// A client that is told of an outage keeps its texts, though they may have been retracted.
 #[tokio::test]
 async fn a_sound_host_reports_no_outage_and_sends_nobody_away() {
