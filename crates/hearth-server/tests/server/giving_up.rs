@@ -93,6 +93,30 @@ async fn nodes_are_removed_once_dead_shards_are_given_up() {
     scene.cluster.until_at_rest(scene.keeper).await;
 }
 
+/// A command that is run again may have seen the node listed a moment before the cluster removed it.
+#[tokio::test]
+async fn a_node_that_has_just_been_removed_can_be_told_to_leave_again() {
+    let scene = Scene::new().await;
+    scene.order("/give-up", json!(scene.dead));
+    let leave = json!({"node": scene.victim, "duty": "leaving"});
+    scene.order("/cluster/node", leave.clone());
+    eventually("the node is removed", async || {
+        let overview = scene.cluster.admin(scene.keeper, "/cluster").await;
+        (overview["nodes"].as_array()?.len() == 2).then_some(())
+    })
+    .await;
+    scene.order("/cluster/node", leave);
+    let admin = scene.cluster.admin_client(scene.keeper);
+    for change in [
+        json!({"node": scene.victim, "duty": "draining"}),
+        json!({"node": scene.victim}),
+        json!({"node": 9, "duty": "leaving"}),
+    ] {
+        let refusal = admin.post::<Value>("/cluster/node", &change).unwrap_err();
+        assert!(refusal.to_string().contains("has no node"), "{refusal}");
+    }
+}
+
 #[tokio::test]
 async fn a_drain_puts_no_shard_on_a_folder_that_stands_in_for_a_missing_disk() {
     let mut scene = Scene::new().await;

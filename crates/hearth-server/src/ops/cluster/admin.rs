@@ -232,7 +232,9 @@ async fn change_node(
         let url = url.clone().unwrap_or(old.url);
         Amendment::Describe(node, NodeInfo { zone, url, ..old })
     };
-    steward.amend(description).await?;
+    if change.duty.is_none() || change.zone.is_some() || url.is_some() {
+        steward.amend(description).await?;
+    }
     if let Some(duty) = change.duty {
         let assignment = |catalog: &Catalog| match (duty, catalog.duty(node)) {
             // An empty node can be gone before this request has seen it leave.

@@ -31,7 +31,21 @@ pub(crate) struct Narrows {
     pub(crate) is_broken: AtomicBool,
     /// How many connections have been made.
     pub(crate) connections: AtomicUsize,
-    turn: Mutex<()>,
+    /// When the packets that wait for it will have passed.
+    free_at: Mutex<Option<Instant>>,
+}
+
+impl Narrows {
+    /// Queues a packet that takes so long, and gives the time until it has passed. Packets pass in the order in
+    /// which they came, as on a real line.
+    fn queue(&self, takes: Duration) -> Duration {
+        if self.is_apart.load(Ordering::Relaxed) {
+            return takes;
+        }
+        let (mut free_at, now) = (self.free_at.lock().unwrap(), Instant::now());
+        let start = free_at.map_or(now, |it| it.max(now));
+        *free_at.insert(start + takes) - now
+    }
 }
 
 /// An address that leads to `target`, with the way up to it and the way down from it.
@@ -65,8 +79,7 @@ fn squeeze(mut from: TcpStream, mut to: TcpStream, way: Arc<Narrows>) {
             && !way.is_broken.load(Ordering::Relaxed)
         {
             if let bytes_s @ 1.. = way.bytes_s.load(Ordering::Relaxed) {
-                let _turn = (!way.is_apart.load(Ordering::Relaxed)).then(|| way.turn.lock());
-                thread::sleep(Duration::from_secs(read as u64) / bytes_s);
+                thread::sleep(way.queue(Duration::from_secs(read as u64) / bytes_s));
             }
             way.bytes.fetch_add(read, Ordering::Relaxed);
             if to.write_all(&packet[..read]).is_err() {
