@@ -29,6 +29,9 @@ pub enum Event {
         text: EditId,
         guards: Vec<EditId>,
     },
+    /// It is time to send these edits, whose bodies were [left unread](crate::Client::push_unread). Answer with
+    /// [`lend`](crate::Client::lend).
+    Borrow { token: u64, edits: Vec<EditId> },
     /// The verdicts just given came with their proof; see [`set_epoch`](crate::Client::set_epoch).
     Attested { group: GroupId, proof: Box<Proof> },
     /// The texts of these saved edits are no longer owed in this epoch.

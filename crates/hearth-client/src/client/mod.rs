@@ -23,7 +23,7 @@ use rand::Rng;
 
 use crate::follow::Follower;
 use crate::link::Owed;
-use crate::outbox::AWAITED_MS;
+use crate::outbox::{AWAITED_MS, Origin};
 use crate::session::Session;
 use crate::{Changes, Config, Event, Following, PagePool, Queued, Status, View, Window, Writing};
 
@@ -166,13 +166,34 @@ impl Client {
     /// ones again in their order, as backlog.
     pub fn push(&mut self, device: &Device, queued: Queued) -> Result<(), Invalid> {
         let core = core_of(&self.followers, Some(queued.group));
-        (self.session.outbox).push(self.session.now_ms, device, queued, core)
+        (self.session.outbox).push(self.session.now_ms, device, (queued, false), core)
+    }
+
+    /// The same for an edit whose body stays with the caller, who is asked to [lend](Client::lend) it each time that it is sent.
+    pub fn push_unread(&mut self, device: &Device, queued: Queued) -> Result<(), Invalid> {
+        let core = core_of(&self.followers, Some(queued.group));
+        (self.session.outbox).push(self.session.now_ms, device, (queued, true), core)
+    }
+
+    /// Answers a [`Borrow`](crate::Event::Borrow). An edit with `None` is sent without its body, and one that is
+    /// left out is asked for again.
+    pub fn lend(&mut self, token: u64, bodies: impl IntoIterator<Item = (EditId, Option<Body>)>) {
+        (self.session.outbox).lend(token, bodies.into_iter().collect());
     }
 
     /// Gives an edit that `device` has drafted its place in its member's order, so that later drafts can follow
     /// it while it is being stored. It must then be pushed before those are, or be [settled](Client::settle).
-    pub fn reserve(&mut self, device: &Device, group: GroupId, id: EditId, edit: &Edit) {
-        let (pair, signer) = ((group, device.author), (device.key.public(), true));
+    pub fn reserve(
+        &mut self,
+        device: &Device,
+        group: GroupId,
+        (id, edit): (EditId, &Edit),
+        backlog: bool,
+    ) {
+        let (pair, signer) = (
+            (group, device.author),
+            (device.key.public(), Origin::here(backlog)),
+        );
         let core = core_of(&self.followers, Some(group));
         self.session.outbox.expect(pair, (id, edit), signer, core);
     }
@@ -183,7 +204,7 @@ impl Client {
     /// [`settle`](Client::settle) it.
     pub fn expect(&mut self, group: GroupId, author: Did, key: PublicKey, id: EditId, edit: &Edit) {
         let core = core_of(&self.followers, Some(group));
-        (self.session.outbox).expect((group, author), (id, edit), (key, false), core);
+        (self.session.outbox).expect((group, author), (id, edit), (key, Origin::Other), core);
     }
 
     /// Lets this client free an [expected](Client::expect) edit from its `after`, as it does its own,
@@ -284,13 +305,22 @@ impl Client {
         let core = core_of(&self.followers, group);
         let (queued, edit) = outbox.draft(*now_ms, device, group, writing, nonce, core)?;
         let id = queued.draft.id;
-        outbox.enqueue(*now_ms, device, queued, &edit, core)?;
+        outbox.enqueue(*now_ms, device, (queued, false), &edit, core)?;
         Ok(id)
     }
 
     /// Queues a run that someone else sealed, to be sent unchanged. Returns its edits.
     pub fn carry(&mut self, submission: Submission) -> Result<Vec<EditId>, Invalid> {
-        self.session.outbox.carry(self.session.now_ms, submission)
+        self.session
+            .outbox
+            .carry(self.session.now_ms, (submission, false))
+    }
+
+    /// The same for a run of one edit, whose body [stays with the caller](Client::push_unread).
+    pub fn carry_unread(&mut self, submission: Submission) -> Result<Vec<EditId>, Invalid> {
+        self.session
+            .outbox
+            .carry(self.session.now_ms, (submission, true))
     }
 
     /// Stops sending an edit, and says no more of it. Returns whether it was queued. If it was sent

@@ -5,6 +5,8 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use hearth_core::{Action, Blob, Did, Draft, EditId, GroupId, Nonce, Own};
 
+use super::loans::Lent;
+
 /// What a member wants to write.
 #[derive(Clone, Debug)]
 pub struct Writing {
@@ -113,6 +115,8 @@ pub(super) fn subject(of: impl std::hash::Hash) -> u64 {
 pub(super) struct Pending {
     pub(super) draft: Draft,
     pub(super) body: Option<Blob>,
+    /// The size of a body that is [on the caller's disk](super::loans).
+    pub(super) unread_bytes: Option<u32>,
     pub(super) uncached: bool,
     /// Whether it was queued as backlog, whichever queue its action put it in.
     pub(super) backlog: bool,
@@ -126,6 +130,22 @@ impl Pending {
     }
 
     pub(super) fn body_bytes(&self) -> usize {
-        self.body.as_ref().map_or(0, |body| body.len())
+        let held = self.body.as_ref().map(|body| body.len());
+        held.unwrap_or(self.unread_bytes.unwrap_or(0) as usize)
+    }
+
+    pub(super) fn has_body(&self) -> bool {
+        self.body.is_some() || self.unread_bytes.is_some()
+    }
+
+    pub(super) fn drop_body(&mut self) {
+        (self.body, self.unread_bytes) = (None, None);
+    }
+
+    /// Whether it cannot be sent with what has been `lent`.
+    pub(super) fn awaits_body(&self, lent: Option<&Lent>) -> bool {
+        self.is_open()
+            && self.unread_bytes.is_some()
+            && lent.is_none_or(|it| !it.contains_key(&self.draft.id))
     }
 }

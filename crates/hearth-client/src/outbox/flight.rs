@@ -267,10 +267,21 @@ impl Outbox {
                     continue;
                 }
                 self.serial += 1;
-                let key = lane.key;
+                let (key, id) = (lane.key, (number, kind));
+                let queue = lane.queue(kind);
+                let lent = self.loans.of(id).map(|it| &*it);
+                if queue.ready().next().is_some_and(|it| it.awaits_body(lent)) {
+                    if (self.loans).ask((self.serial, id), queue, &mut self.sealings) {
+                        continue;
+                    }
+                    queue.listed = true;
+                    self.ready[kind as usize].push_front(number);
+                    break;
+                }
                 let conditions = Gathering::new(order, &self.guards, self.held.get(&key.author));
                 let most = (waiting.min(room), most_bytes);
-                let (run, ordinals) = lane.seal(kind, conditions, self.serial, most);
+                let (run, ordinals) =
+                    lane.seal(kind, (conditions, self.loans.of(id)), self.serial, most);
                 let conditions = run.conditions.iter();
                 let awaited = conditions.flat_map(|it| it.behind.iter().chain(&it.guards));
                 let mut awaited = Vec::from_iter(awaited.map(|it| it.id));
@@ -388,10 +399,11 @@ impl Outbox {
                 None => refused.push(edit.draft.id),
             }
             if let Some(Answer::Retry(retry)) = answer {
-                count_retry(retry.why, edit.body.is_some());
+                count_retry(retry.why, edit.has_body());
                 edit.state = State::Parked;
             } else {
-                (edit.state, edit.body) = (State::Done, None);
+                edit.state = State::Done;
+                edit.drop_body();
                 if let Topic::Retraction(post) = edit.topic {
                     self.retracting.remove(&post);
                 }

@@ -14,6 +14,7 @@ use hearth_core::{Blob, Class, Device, Did, EditId, Grounds, GroupId, PublicKey,
 
 use super::conditions::Gathering;
 use super::edit::{Pending, State, Topic};
+use super::loans::Lent;
 use super::order::{Gate, Needs, Order};
 use crate::uplink::Urgency;
 
@@ -140,6 +141,11 @@ impl Queue {
         }
     }
 
+    /// The edits from the next that is ready.
+    pub(super) fn ready(&self) -> impl Iterator<Item = &Pending> {
+        self.edits.range(self.cursor.saturating_sub(self.base)..)
+    }
+
     /// Passes over the ready edits that `order` holds back, up to the first that it does not.
     fn screen(&mut self, order: &Order) {
         while self.sendable() > 0 {
@@ -244,7 +250,7 @@ impl Lane {
         let mut textless = HashSet::default();
         for mut edit in old.edits.drain(..count).filter(Pending::is_open) {
             (edit.state, edit.backlog) = (State::Ready, false);
-            if let (Topic::Body(post), None) = (edit.topic, &edit.body) {
+            if let (Topic::Body(post), false) = (edit.topic, edit.has_body()) {
                 textless.insert(post);
             }
             hurried.edits.push_back(edit);
@@ -324,7 +330,7 @@ impl Lane {
         for edit in
             edits.filter(|edit| matches!(edit.topic, Topic::Body(post) if posts.contains(&post)))
         {
-            edit.body = None;
+            edit.drop_body();
         }
     }
 
@@ -344,7 +350,7 @@ impl Lane {
     pub(super) fn seal(
         &mut self,
         kind: Kind,
-        mut conditions: Gathering,
+        (mut conditions, mut lent): (Gathering, Option<&mut Lent>),
         token: u64,
         (max_edits, max_bytes): (usize, usize),
     ) -> (Submission, Range<usize>) {
@@ -387,6 +393,7 @@ impl Lane {
                     edit_bytes += edit.draft.bytes.len();
                     body_bytes += edit.body_bytes();
                     edit.state == State::Ready
+                        && !edit.awaits_body(lent.as_deref())
                         && (is_first || gate(edit).is_none_or(|it| it == Gate::Open))
                         && founds == (edit.topic == Topic::Founding)
                         && is_witnessed == retracts(edit)
@@ -409,6 +416,11 @@ impl Lane {
                 continue;
             }
             edit.state = State::Sent;
+            match (edit.unread_bytes).and_then(|_| lent.as_mut()?.remove(&edit.draft.id)) {
+                Some(Some(body)) => (edit.body, edit.uncached) = (Some(body.bytes), body.uncached),
+                Some(None) => edit.drop_body(),
+                None => {}
+            }
             body_bytes += edit.body_bytes();
             let body = edit.body.clone().filter(|_| body_bytes <= RUN_BODY_BYTES);
             bodies.extend(body.map(|bytes| AttachedBody {
@@ -432,6 +444,10 @@ impl Lane {
             backlog: kind == Kind::Backlog
                 || queue.edits.range(places.clone()).all(|edit| edit.backlog),
         };
+        let sent = queue.edits.range_mut(places.clone());
+        for edit in sent.filter(|it| it.unread_bytes.is_some()) {
+            edit.body = None;
+        }
         (
             submission,
             queue.base + places.start..queue.base + places.end,

@@ -12,6 +12,7 @@ mod edit;
 mod flight;
 mod guards;
 mod lane;
+mod loans;
 mod order;
 mod ordering;
 mod supplies;
@@ -32,7 +33,9 @@ pub(crate) use self::flight::{MESSAGE_BYTES, Sign, run_bytes};
 use self::guards::Guards;
 pub use self::guards::{FAILED_GUARDS, UNGUARDED};
 use self::lane::{Kind, Lane, LaneKey, Sealer};
+use self::loans::Loans;
 use self::order::Order;
+pub(crate) use self::order::Origin;
 use self::ordering::Pair;
 pub(crate) use self::supplies::supply_bytes;
 use crate::{Config, Event};
@@ -79,7 +82,8 @@ pub(crate) struct Outbox {
     erasing: BTreeMap<(GroupId, Did), BTreeSet<u64>>,
     /// Answers to the server in use, oldest first.
     supplies: VecDeque<Supply>,
-    /// How edits were sealed, which the caller has yet to be told of.
+    loans: Loans,
+    /// How edits were sealed and which bodies are needed, which the caller has yet to be told of.
     pub(crate) sealings: Vec<Event>,
     /// The members whose bodies are on offer. These devices sign the conditions of their others' runs.
     pub(crate) held: BTreeMap<Did, Device>,
@@ -207,12 +211,12 @@ impl Outbox {
         (order.chain_through(edit.after, needs.after(tail)), backlog)
     }
 
-    /// Queues an edit that may have come from the caller's disk, so it is checked again.
+    /// Queues an edit that may have come from the caller's disk, so it is checked again. Its body may have been left there.
     pub(crate) fn push(
         &mut self,
         now_ms: u64,
         device: &Device,
-        queued: Queued,
+        (queued, is_unread): (Queued, bool),
         core: Option<&Core>,
     ) -> Result<(), Invalid> {
         let edit: Edit = cbor::decode(&queued.draft.bytes)?;
@@ -220,7 +224,7 @@ impl Outbox {
         if device.draft(group, &edit)? != queued.draft {
             return Err(Invalid::Mismatch("the id of a queued edit"));
         }
-        self.enqueue(now_ms, device, queued, &edit, core)
+        self.enqueue(now_ms, device, (queued, is_unread), &edit, core)
     }
 
     #[expect(
@@ -232,7 +236,7 @@ impl Outbox {
         &mut self,
         now_ms: u64,
         device: &Device,
-        queued: Queued,
+        (queued, is_unread): (Queued, bool),
         edit: &Edit,
         core: Option<&Core>,
     ) -> Result<(), Invalid> {
@@ -258,8 +262,9 @@ impl Outbox {
             }
         }
         let (id, may_echo) = (queued.draft.id, kind == Kind::Moderation && queued.backlog);
-        self.expect(pair, (id, edit), (key.key, true), core);
-        self.add_edit(now_ms, (number, kind), queued, action);
+        let origin = Origin::here(queued.backlog);
+        self.expect(pair, (id, edit), (key.key, origin), core);
+        self.add_edit(now_ms, (number, kind), (queued, is_unread), action);
         // A plan that is out of date is not made anew for this: an echo too many costs less.
         if may_echo && (self.orders.get(&pair)).is_some_and(|it| it.is_stale || it.trails(&id)) {
             let lane = self.lanes.get_mut(&number).expect("a listed lane");
@@ -276,7 +281,7 @@ impl Outbox {
     pub(crate) fn carry(
         &mut self,
         now_ms: u64,
-        submission: Submission,
+        (submission, is_unread): (Submission, bool),
     ) -> Result<Vec<EditId>, Invalid> {
         let open = Run::open(&submission.run)?;
         let ids: Vec<_> = open.edits.iter().map(|(id, _)| *id).collect();
@@ -310,7 +315,7 @@ impl Outbox {
                 uncached: body.is_some_and(|body| body.uncached),
                 backlog: submission.backlog,
             };
-            self.add_edit(now_ms, (number, kind), queued, &edit.action);
+            self.add_edit(now_ms, (number, kind), (queued, is_unread), &edit.action);
         }
         Ok(ids)
     }
@@ -348,6 +353,7 @@ impl Outbox {
         self.parked.clear();
         self.waiting.clear();
         self.retracting.clear();
+        self.loans.clear();
         self.pending = 0;
     }
 
@@ -367,6 +373,7 @@ impl Outbox {
             for number in self.lanes_of(group, author) {
                 let lane = self.lanes.get_mut(&number).expect("a listed lane");
                 lane.erase(&posts);
+                self.loans.end(number);
             }
         }
     }
@@ -400,17 +407,31 @@ impl Outbox {
         clippy::indexing_slicing,
         reason = "the lane is listed"
     )]
-    fn add_edit(&mut self, now_ms: u64, id: QueueId, queued: Queued, action: &Action) {
+    fn add_edit(
+        &mut self,
+        now_ms: u64,
+        id: QueueId,
+        (queued, is_unread): (Queued, bool),
+        action: &Action,
+    ) {
         let LaneKey { group, author, .. } = self.lanes[&id.0].key;
         if let Action::Retract { post } = *action {
             let owner = author;
             self.erase(group, PostUri { owner, post });
         }
         let topic = Topic::of(&author, queued.draft.id, action);
-        let mut body = queued.body;
+        let mut edit = Pending {
+            draft: queued.draft,
+            body: queued.body.filter(|_| !is_unread),
+            unread_bytes: action.content().filter(|_| is_unread).map(|it| it.size),
+            uncached: queued.uncached,
+            backlog: queued.backlog,
+            topic,
+            state: State::Ready,
+        };
         match topic {
             Topic::Retraction(post) => drop(self.retracting.insert(post)),
-            Topic::Body(post) if self.retracting.contains(&post) => body = None,
+            Topic::Body(post) if self.retracting.contains(&post) => edit.drop_body(),
             _ => {}
         }
         let queue = self.lanes.get_mut(&id.0).expect("just added").queue(id.1);
@@ -418,14 +439,7 @@ impl Outbox {
             (queue.moved_ms, queue.waits) = (now_ms, 0);
             queue.edits.reserve_exact(1);
         }
-        queue.edits.push_back(Pending {
-            draft: queued.draft,
-            body,
-            uncached: queued.uncached,
-            backlog: queued.backlog,
-            topic,
-            state: State::Ready,
-        });
+        queue.edits.push_back(edit);
         self.pending += 1;
         if !queued.backlog {
             self.written_ms = Some(now_ms);
@@ -453,6 +467,7 @@ impl Outbox {
             }
             let lane = self.lanes.remove(&number).expect("just seen");
             self.numbers.remove(&lane.key);
+            self.loans.end(number);
         }
     }
 }

@@ -5,18 +5,18 @@ use hearth_core::{Did, Edit, EditId, GroupId, PublicKey, Signature, Verdict};
 
 use super::Outbox;
 use super::lane::Kind;
-use super::order::{Gate, Holds, Order};
+use super::order::{Gate, Holds, Order, Origin};
 
 /// A member in a group.
 pub(super) type Pair = (GroupId, Did);
 
 impl Outbox {
-    /// Gives a pending edit its place after those that are here. `is_own` says that a lane seals it.
+    /// Gives a pending edit its place after those that are here.
     pub(crate) fn expect(
         &mut self,
         pair: Pair,
         (id, edit): (EditId, &Edit),
-        (key, is_own): (PublicKey, bool),
+        (key, origin): (PublicKey, Origin),
         core: Option<&Core>,
     ) {
         if Order::takes(edit) {
@@ -24,7 +24,7 @@ impl Outbox {
         }
         self.with_order(pair, |order| {
             order.look_at(pair.0, core, &edit.action);
-            order.add(id, edit, key, is_own);
+            order.add(id, edit, key, origin);
         });
     }
 

@@ -8,6 +8,7 @@ mod host;
 mod lies;
 mod light;
 mod link;
+mod long_outbox;
 mod offered;
 mod old_hosts;
 mod order;

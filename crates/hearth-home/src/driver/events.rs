@@ -32,6 +32,8 @@ const SUPPLIES: usize = 1024;
 enum Chore {
     /// Answers a want that came over the connection with this number.
     Supply(Want, u64),
+    /// Reads the texts of edits that are about to be sent, for the request with this token.
+    Lend(u64, Vec<EditId>),
     /// Asks about the members who await admission to a group.
     CheckStandings(GroupId),
 }
@@ -59,6 +61,9 @@ impl Driver {
             match chore {
                 Chore::Supply(want, connection) => {
                     tokio::spawn(self.clone().supply(want, connection));
+                }
+                Chore::Lend(token, edits) => {
+                    tokio::spawn(self.clone().lend_texts(token, edits));
                 }
                 Chore::CheckStandings(group) => {
                     tokio::spawn(self.clone().check_standings(group));
@@ -176,6 +181,7 @@ impl Link {
                 self.supplies += 1;
                 return Some(Chore::Supply(want, self.connections));
             }
+            Event::Borrow { token, edits } => return Some(Chore::Lend(token, edits)),
             Event::Connected { server } => self.connected(server),
             Event::Relisted => {
                 let learned = self.network().learned().iter();

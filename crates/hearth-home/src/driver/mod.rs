@@ -6,6 +6,7 @@ mod directives;
 mod epoch;
 mod errands;
 mod events;
+mod lending;
 mod restoring;
 mod saving;
 mod standing;

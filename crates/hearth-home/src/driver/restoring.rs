@@ -63,16 +63,8 @@ pub(crate) async fn restore(link: &mut Link, db: &Database, members: &Roster) ->
             link.guarding.unnamed.remove(&(pair, id));
         }
     }
-    let pending = db.read(|db| {
-        let with_record = |stored: edits::Stored| match stored.is_textless {
-            true => Ok((None, stored)),
-            false => Ok((stored.record(db)?, stored)),
-        };
-        let pending = edits::unanswered(db)?.into_iter();
-        pending.map(with_record).collect::<Result<Vec<_>, _>>()
-    });
-    for (record, stored) in pending.await? {
-        link.send_edit(&stored, record, true)?;
+    for stored in db.read(edits::unanswered).await? {
+        link.send_edit(&stored, None, true)?;
     }
     Ok(())
 }

@@ -389,7 +389,7 @@ fn reopen(db: &Connection, new: Option<u32>) -> Result<Vec<Sending>, Error> {
     closings::reopen(db)?;
     returning::reopen_all(db)?;
     attestations::renew(db)?;
-    // They are held until those that return have gone ahead, and their records are read then.
+    // They are held until those that return have gone ahead.
     let unanswered = edits::unanswered(db)?.into_iter();
     let mut sending: Vec<_> = unanswered.map(Sending::Hold).collect();
     sending.push(Sending::Reopened(new, returning::due(db)?));

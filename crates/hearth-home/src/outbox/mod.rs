@@ -12,8 +12,17 @@ use crate::Error;
 use crate::link::{Link, Seat};
 use crate::store::edits::{Fate, Stored};
 
+/// A text stays in memory if as many like it as there are pending edits would fit in this. Those that stay
+/// then come to less than twelve times as much.
+const HELD_BYTES: usize = 4 << 20;
+
 impl Link {
-    /// Sends an edit that is on disk, until it has a verdict.
+    /// Whether the client may keep a text until its verdict. Any other is read from the disk as it is sent.
+    fn may_hold(&mut self, record: &Body) -> bool {
+        record.bytes.len() * self.client().pending() <= HELD_BYTES
+    }
+
+    /// Sends an edit that is on disk, until it has a verdict. Its `record` saves reading that, if it is at hand.
     pub(crate) fn send_edit(
         &mut self,
         stored: &Stored,
@@ -53,6 +62,8 @@ impl Link {
         if record.as_ref().is_some_and(|record| record.uncached) {
             self.client().hold_uncached();
         }
+        let record = record.filter(|it| self.may_hold(it));
+        let is_unread = record.is_none() && !stored.withheld;
         let device = self.devices.get(&stored.author);
         match device.filter(|device| device.key.public() == stored.key) {
             _ if stored.is_textless || self.textless.contains(&(stored.author, stored.id())) => {
@@ -67,7 +78,10 @@ impl Link {
                     body: record.map(|record| record.bytes),
                     backlog,
                 };
-                self.connection.client().push(device, queued)?;
+                match is_unread {
+                    true => self.connection.client().push_unread(device, queued)?,
+                    false => self.connection.client().push(device, queued)?,
+                }
                 self.note_stored(stored);
             }
             // A revocation must not wait behind what the revoked key signed.
@@ -135,6 +149,7 @@ impl Link {
         grounds: Option<Grounds>,
     ) -> Result<(), Error> {
         let record = record.filter(|_| !stored.withheld);
+        let is_unread = record.as_ref().is_some_and(|it| !self.may_hold(it));
         self.note_stored(stored);
         let attach = |Body {
                           bytes, uncached, ..
@@ -145,7 +160,7 @@ impl Link {
         };
         let grounds = grounds.map(|it| self.vouch_for(stored, it));
         let (run, bodies) = (stored.run.clone(), Vec::from_iter(record.map(attach)));
-        self.client().carry(Submission {
+        let submission = Submission {
             token: 0,
             run,
             bodies,
@@ -153,13 +168,25 @@ impl Link {
             owes: false,
             grounds: grounds.map(Box::new),
             conditions: None,
-        })?;
+        };
+        match is_unread {
+            true => self.client().carry_unread(submission)?,
+            false => self.client().carry(submission)?,
+        };
         Ok(())
     }
 
     /// How many edits the host has yet to answer.
     pub(crate) fn pending(&mut self) -> usize {
         self.client().pending() + self.errands.len() + self.textless.len()
+    }
+
+    /// Stops sending an edit, which keeps its place in its author's order.
+    pub(crate) fn hold_textless(&mut self, stored: &Stored) {
+        let (group, author, id) = (stored.group, stored.author, stored.id());
+        self.textless.insert((author, id));
+        self.errands.unanswered.remove(&id);
+        self.client().set_aside(group, &author, &[id].into());
     }
 
     /// Stops sending an edit.

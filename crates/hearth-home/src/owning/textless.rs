@@ -11,7 +11,6 @@ use tokio::time::{sleep, timeout};
 use super::Owning;
 use crate::Error;
 use crate::accepting::writing;
-use crate::link::Link;
 use crate::members::Member;
 use crate::store::edits::{self, Stored};
 use crate::store::{members, returning, textless};
@@ -19,16 +18,6 @@ use crate::store::{members, returning, textless};
 /// The longest and the shortest time between two looks at the edits that are held back.
 const PERIOD: Duration = Duration::from_secs(2);
 const REST: Duration = Duration::from_millis(100);
-
-impl Link {
-    /// Stops sending an edit, which keeps its place in its author's order.
-    pub(crate) fn hold_textless(&mut self, stored: &Stored) {
-        let (group, author, id) = (stored.group, stored.author, stored.id());
-        self.textless.insert((author, id));
-        self.errands.unanswered.remove(&id);
-        self.client().set_aside(group, &author, &[id].into());
-    }
-}
 
 impl Owning {
     /// Sends the edits that were held back once they may go, for ever.
@@ -65,7 +54,7 @@ impl Owning {
                     match edits::get(db, id)? {
                         Some(it) if it.is_textless => {}
                         Some(it) if !it.is_refused() && !returning::holds(db, id)? => {
-                            free.push((id, Some((it.record(db)?, it))));
+                            free.push((id, Some(it)));
                         }
                         _ => free.push((id, None)),
                     }
@@ -75,8 +64,8 @@ impl Owning {
             let (free, mut link) = (free.await?, self.link.lock());
             for (id, edit) in free {
                 link.textless.remove(&(did, id));
-                if let Some((record, stored)) = edit {
-                    link.send_edit(&stored, record, true)?;
+                if let Some(stored) = edit {
+                    link.send_edit(&stored, None, true)?;
                     self.link.changed.notify_waiters();
                 }
             }

@@ -369,18 +369,13 @@ impl Returner {
                 let load = |id| {
                     let is_own = !returning::holds(db, id)?;
                     let stored = edits::get(db, id)?.filter(|it| is_own && !it.is_refused());
-                    Ok((
-                        (id, is_own),
-                        stored
-                            .map(|it| it.record(db).map(|record| (it, record)))
-                            .transpose()?,
-                    ))
+                    Ok(((id, is_own), stored))
                 };
                 ids.into_iter().map(load).collect::<Result<Vec<_>, Error>>()
             });
             let (loaded, mut link) = (loaded.await?, self.link.lock_in(epoch)?);
             for ((id, is_own), edit) in loaded {
-                let class = edit.as_ref().map(|it| it.0.edit.action.class());
+                let class = edit.as_ref().map(|it| it.edit.action.class());
                 if is_behind_join && class != Some(Class::Withdrawal) {
                     continue;
                 }
@@ -394,7 +389,7 @@ impl Returner {
                     was_held,
                     edit.filter(|_| !link.guarding.stopped.contains(&id)),
                 ) {
-                    (Some(true), Some((stored, record))) => link.send_now(&stored, record, true)?,
+                    (Some(true), Some(stored)) => link.send_now(&stored, None, true)?,
                     (Some(true), None) if is_own => link.client().settle(pair.0, pair.1, id, None),
                     _ => {}
                 }

@@ -93,6 +93,6 @@ fn did(row: &Row, column: &str) -> Result<hearth_core::Did, Error> {
     Ok(row.get::<_, Text>(column)?.0)
 }
 
-fn damaged(what: impl std::fmt::Display) -> Error {
+pub(crate) fn damaged(what: impl std::fmt::Display) -> Error {
     Error::Storage(format!("the database is damaged: {what}"))
 }

@@ -27,7 +27,12 @@ impl Writes {
             (turn.iter()).any(|it| it.edit.backlog && Some(it.edit.stored.id()) == after);
         let (stored, (is_stored, mut outcome)) = (edit.stored.clone(), oneshot::channel());
         self.link.lock().waits.staged.insert(stored.id());
-        (self.link.lock().client()).reserve(&member.device, group, stored.id(), &stored.edit);
+        (self.link.lock().client()).reserve(
+            &member.device,
+            group,
+            (stored.id(), &stored.edit),
+            edit.backlog,
+        );
         turn.push(Staged {
             edit,
             channel,

@@ -1,6 +1,7 @@
 //! Personal servers with no network.
 
 mod failed_closings;
+mod long_outbox;
 mod order;
 mod thin_uplink;
 

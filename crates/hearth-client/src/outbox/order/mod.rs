@@ -84,6 +84,22 @@ enum Prospect {
     Void,
 }
 
+/// How an edit has come here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// This client lacks the key that signed it.
+    Other,
+    Backlog,
+    Live,
+}
+
+impl Origin {
+    /// That of an edit which a lane seals.
+    pub(crate) fn here(backlog: bool) -> Self {
+        if backlog { Self::Backlog } else { Self::Live }
+    }
+}
+
 struct Entry {
     id: EditId,
     mark: Mark,
@@ -91,7 +107,9 @@ struct Entry {
     signer: u64,
     /// Whether this client has that key.
     is_own: bool,
-    /// If not, that key's signature which frees it from its `after`.
+    /// Whether it was written here, and not as backlog.
+    is_live: bool,
+    /// If it is not this client's own, that key's signature which frees it from its `after`.
     unchaining: Option<Box<Signature>>,
     prospect: Prospect,
     /// Whether it is withdrawn itself, and not only by way of its key.
@@ -212,7 +230,8 @@ impl Order {
     }
 
     /// Takes note of a pending edit, unless it is here already.
-    pub(super) fn add(&mut self, id: EditId, edit: &Edit, key: PublicKey, is_own: bool) {
+    pub(super) fn add(&mut self, id: EditId, edit: &Edit, key: PublicKey, origin: Origin) {
+        let is_own = origin != Origin::Other;
         if let Some(&place) = self.places.get(&id) {
             let entry = self.entry_mut(place);
             entry.is_own |= is_own;
@@ -246,7 +265,7 @@ impl Order {
         if mark.has_place() {
             self.next += 1;
             self.arrive(id, is_own);
-            self.insert(place, id, mark, key, is_own);
+            self.insert(place, id, mark, key, origin);
         }
     }
 
@@ -255,11 +274,11 @@ impl Order {
         let is_vacant = turn < FIRST_NEW && !self.entries.contains_key(&turn);
         if is_vacant && !self.places.contains_key(&id) {
             self.is_stale = true;
-            self.insert(turn, id, Mark::of(edit, self.author), key, false);
+            self.insert(turn, id, Mark::of(edit, self.author), key, Origin::Other);
         }
     }
 
-    fn insert(&mut self, place: Place, id: EditId, mark: Mark, key: PublicKey, is_own: bool) {
+    fn insert(&mut self, place: Place, id: EditId, mark: Mark, key: PublicKey, origin: Origin) {
         let is_taken_back = self.veto(Withdrawn::Edit(id)).is_some();
         let is_revoked =
             mark.rank != Rank::Withdrawal && self.veto(Withdrawn::Key(subject(key))).is_some();
@@ -268,7 +287,8 @@ impl Order {
             id,
             mark,
             signer: subject(key),
-            is_own,
+            is_own: origin != Origin::Other,
+            is_live: origin == Origin::Live,
             unchaining: None,
             prospect: match is_taken_back || is_revoked {
                 true if place >= FIRST_NEW => Prospect::Doomed,

@@ -188,8 +188,8 @@ impl Order {
             if may_pass && jam.is_none() {
                 continue;
             }
-            let light = front.light.iter().filter(|_| mark.rank == Rank::Firm);
-            for &need in front.firm.iter().chain(light) {
+            let light = (mark.rank == Rank::Firm).then_some(&front.light);
+            for &need in front.firm.iter().chain(light.into_iter().flatten()) {
                 needs.push(need);
                 jam = jam.max(self.entries[&need].jam);
             }
@@ -341,9 +341,12 @@ impl Order {
             false => self.moorings(place, &mark, &needs, follows),
         };
         behind.extend(anchors);
+        // Each hold costs a round trip and a new plan, so there is one only where a live post waits for backlog.
+        let doubted = (self.doubted_post(&mark)).filter(|it| !is_free && !is_enforced(*it));
+        let far = doubted.filter(|it| entry.is_live && !self.entries[it].is_live);
+        behind.extend(doubted.filter(|_| far.is_none()));
         let unmet = self.unmet(entry, behind);
-        let doubted = self.doubted_post(&mark);
-        let held_for = (unmet.held_for).or(doubted.filter(|it| !is_free && !is_enforced(*it)));
+        let held_for = unmet.held_for.or(far);
         let link = after.filter(|_| !is_free).map(|it| &self.entries[&it]);
         let held_link = link.filter(|it| matches!(it.gate, Gate::Held(_)));
         let need = held_for.map(|it| &self.entries[&it]).or(held_link);
