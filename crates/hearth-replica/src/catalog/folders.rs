@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, NodeId, ShardId};
+use super::{Catalog, NodeId};
 
 /// The random name that a data folder gets at its first start. A copy of the folder has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,13 +16,6 @@ impl Catalog {
     /// The folder that is recorded as a node's own, once it has claimed one.
     pub fn folder(&self, node: NodeId) -> Option<FolderName> {
         self.folders.get(&node).copied()
-    }
-
-    /// Whether a node may ever have served anyone. It claims its folder only once all its shards answer, and
-    /// serves some of them before that.
-    pub fn may_have_started(&self, node: NodeId) -> bool {
-        let holds = |shard: &ShardId| self.holders(*shard).contains(&node);
-        self.folder(node).is_some() || self.placements.keys().any(holds)
     }
 
     /// Whether a node may make `folder` its own unasked. Where shards have only one replica, only the

@@ -135,6 +135,8 @@ pub struct Catalog {
     former_addresses: BTreeMap<NodeId, Vec<String>>,
     /// The slowness of each node that has ever been found slow.
     slowness: BTreeMap<NodeId, u64>,
+    /// Each [newcomer](Catalog::is_newcomer). Format 8 ends before it.
+    newcomers: BTreeSet<NodeId>,
 }
 
 impl Catalog {

@@ -63,7 +63,7 @@ pub struct Policy {
 /// A change to the nodes or the policy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
-    /// Adds a node, which holds no shard yet.
+    /// The same as `Welcome`, but counts the node as known to all. Only logs up to format 8 hold it.
     Admit(NodeId, NodeInfo),
     /// Changes where a node is.
     Describe(NodeId, NodeInfo),
@@ -73,6 +73,10 @@ pub enum Amendment {
     Adopt(Policy),
     /// The same as `Describe`, and notes the node's [former address](Catalog::former_addresses).
     Relocate(NodeId, NodeInfo),
+    /// Adds a node, which holds no shard yet, as a [newcomer](Catalog::is_newcomer).
+    Welcome(NodeId, NodeInfo),
+    /// Notes that half of the older nodes have heard of a newcomer.
+    Introduce(NodeId),
 }
 
 /// Why an amendment cannot be made.
@@ -117,6 +121,19 @@ impl Catalog {
         self.former_addresses.get(&node).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether most of the older nodes may not have heard of `node`, and so count their majorities without it.
+    pub fn is_newcomer(&self, node: NodeId) -> bool {
+        self.newcomers.contains(&node) || self.duty(node).is_none()
+    }
+
+    /// The oldest newcomer, if half of the nodes before it have heard of it.
+    pub fn to_introduce(&self, has_heard: impl Fn(NodeId, NodeId) -> bool) -> Option<NodeId> {
+        let newcomer = *self.newcomers.first()?;
+        let older = self.nodes.range(..newcomer).map(|it| *it.0);
+        let aware = older.clone().filter(|it| has_heard(*it, newcomer));
+        (2 * aware.count() >= older.count()).then_some(newcomer)
+    }
+
     /// The zones without which some shard has no majority. Nodes that have no zone share the empty one.
     pub fn vital_zones(&self) -> BTreeSet<&str> {
         let living = (self.placements.iter()).filter(|(shard, _)| !self.given_up.contains(shard));
@@ -132,8 +149,10 @@ impl Catalog {
     pub fn shows(&self, amendment: &Amendment) -> bool {
         match amendment {
             Amendment::Admit(node, info)
+            | Amendment::Welcome(node, info)
             | Amendment::Describe(node, info)
             | Amendment::Relocate(node, info) => self.nodes.get(node) == Some(info),
+            Amendment::Introduce(node) => !self.is_newcomer(*node),
             Amendment::Assign(node, duty) => self.duty(*node) == Some(*duty),
             Amendment::Adopt(policy) => self.policy == *policy,
         }
@@ -143,7 +162,7 @@ impl Catalog {
     pub fn check(&self, amendment: &Amendment) -> Result<(), Objection> {
         let refuse_if = |is_wrong, objection| if is_wrong { Err(objection) } else { Ok(()) };
         match *amendment {
-            Amendment::Admit(node, ref info) => {
+            Amendment::Admit(node, ref info) | Amendment::Welcome(node, ref info) => {
                 refuse_if(self.duty(node).is_some(), Objection::NumberTaken(node))?;
                 refuse_if(self.nodes.len() >= MAX_NODES, Objection::Full)?;
                 self.check_info(node, info)
@@ -151,6 +170,7 @@ impl Catalog {
             Amendment::Describe(node, _)
             | Amendment::Relocate(node, _)
             | Amendment::Assign(node, _)
+            | Amendment::Introduce(node)
                 if !self.nodes.contains_key(&node) =>
             {
                 Err(Objection::Unknown(node))
@@ -158,7 +178,7 @@ impl Catalog {
             Amendment::Describe(node, ref info) | Amendment::Relocate(node, ref info) => {
                 self.check_info(node, info)
             }
-            Amendment::Assign(_, Duty::Serving) => Ok(()),
+            Amendment::Assign(_, Duty::Serving) | Amendment::Introduce(_) => Ok(()),
             Amendment::Assign(node, Duty::Draining | Duty::Leaving) => {
                 let held = self.placements.values().map(|it| it.nodes.len()).max();
                 let needed = held.unwrap_or(0).min(self.policy.replicas);
@@ -196,6 +216,12 @@ impl Catalog {
                 self.nodes.insert(node, info);
                 self.duties.entry(node).or_default();
             }
+            Amendment::Welcome(node, info) => {
+                self.nodes.insert(node, info);
+                self.duties.entry(node).or_default();
+                self.newcomers.insert(node);
+            }
+            Amendment::Introduce(node) => drop(self.newcomers.remove(&node)),
             Amendment::Relocate(node, info) => {
                 let (present, former) = (
                     info.address.clone(),
@@ -214,6 +240,7 @@ impl Catalog {
                     self.nodes.remove(&node);
                     self.former_addresses.remove(&node);
                     self.slowness.remove(&node);
+                    self.newcomers.remove(&node);
                 }
             }
             Amendment::Adopt(policy) => self.policy = policy,

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use hearth_core::wire::call::GetGroup;
-use hearth_core::wire::{Outcome, ProblemCode};
+use hearth_core::wire::{Outcome, ProblemCode, Submission};
 use hearth_core::{Action, Did, Hash, PublicKey, Reason, Verdict, Wait};
 use hearth_replica::catalog::Order;
-use hearth_server::ops::cluster::make_token;
+use hearth_server::ops::cluster::{Layout, make_token};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -15,7 +15,7 @@ use crate::access::two_devices;
 use crate::bodies::{TEXT, attach, is_given, post, until_copies};
 use crate::lines::{BULK, Lines};
 use crate::reader::{Reader, after};
-use crate::support::{Client, Group, Member, eventually, verdicts};
+use crate::support::{Client, Cluster, Group, Member, eventually, verdicts};
 
 /// More than an acknowledgment waits for any node.
 const LATE: Duration = Duration::from_secs(8);
@@ -197,32 +197,77 @@ async fn the_far_side_of_a_split_honours_no_key_whose_revocation_is_acknowledged
 }
 
 #[tokio::test]
-async fn no_node_joins_while_most_may_be_going_on_across_a_split() {
-    let mut lines = Lines::start(5, |_| {}).await;
-    lines.found(&Member::new()).await;
+async fn newcomers_help_no_revocation_past_a_majority_that_may_be_going_on_without_them() {
+    let (mut lines, [owner, _]) = (Lines::start(5, |_| {}).await, two_devices());
     let status = lines.cluster.admin(1, "/status").await;
-    let mut near = replicas(status["shards"].as_array().unwrap().last().unwrap());
-    near.truncate(2);
-    let authority = lines.cluster.folder.path().join("authority");
-    let token = make_token(&lines.cluster.admin_client(near[0]), &authority, 600).unwrap();
-    for far in (1..=5).filter(|it| !near.contains(it)) {
-        near.iter().for_each(|node| lines.cut(*node, far));
+    let keepers = replicas(status["shards"].as_array().unwrap().last().unwrap());
+    let mut found = None;
+    for group in lines.found(&owner).await {
+        let mut both = replicas(&lines.place(1, group.id).await);
+        both.retain(|it| keepers.contains(it));
+        found = found.or(both.get(..2).map(|near| (group, near.to_vec())));
     }
-    eventually("the far side is out of reach", async || {
-        let status = lines.cluster.admin(near[0], "/status").await;
-        (status["linked"] == json!([near[1]])).then_some(())
-    })
-    .await;
-    let refusal = lines.cluster.join(&token).await.unwrap_err();
-    assert!(refusal.contains("out of reach"), "{refusal}");
+    let ((group, near), cluster) = (found.unwrap(), &mut lines.cluster);
+    let far = Vec::from_iter((1..=5).filter(|it| !near.contains(it)));
+    // The near side cannot tell this from a split.
+    far.iter().for_each(|it| cluster.kill(*it));
+    for newcomer in [6, 7] {
+        join_by(cluster, near[0], newcomer).await;
+    }
+    let mut client = cluster.connect(near[0]).await;
+    client.save(&owner.posts(group, 1)).await;
+    let revocation = [revocation(&owner, group)];
+    assert_eq!(verdicts(&client.submit(&revocation).await), None);
+    cluster.start_node(far[0]);
+    client.save(&revocation).await;
+}
 
-    lines.mend();
-    eventually("the far side is back", async || {
-        let status = lines.cluster.admin(near[0], "/status").await;
-        (status["linked"].as_array()?.len() == 4).then_some(())
+/// Adds and starts a node, and waits until it is linked.
+async fn join_by(cluster: &mut Cluster, inviter: usize, newcomer: usize) {
+    let authority = cluster.folder.path().join("authority");
+    let token = make_token(&cluster.admin_client(inviter), &authority, 600).unwrap();
+    eventually("it joins", async || cluster.join(&token).await.ok()).await;
+    cluster.start_node(newcomer);
+    eventually("it is linked", async || {
+        let status = cluster.admin(inviter, "/status").await;
+        (status["linked"].as_array()?.contains(&json!(newcomer))).then_some(())
     })
     .await;
-    assert_eq!(lines.cluster.join(&token).await, Ok(6));
+}
+
+fn revocation(member: &Member, group: Group) -> Submission {
+    let key = Member::new().device.key.public();
+    member
+        .edit(group.id, Action::RevokeKey { key, sig: None })
+        .1
+}
+
+#[tokio::test]
+async fn without_a_zone_that_has_the_older_half_a_revocation_is_saved_and_a_node_joins() {
+    let zones = |layout: &mut Layout| {
+        let nodes = layout.nodes.iter_mut().zip(["a", "a", "b", "c"]);
+        nodes.for_each(|(node, zone)| node.zone = zone.into());
+    };
+    let (mut cluster, [owner, _]) = (Cluster::start_with(4, zones).await, two_devices());
+    let mut client = cluster.connect(3).await;
+    let group = client.found(&owner).await;
+    cluster.until_at_rest(3).await;
+    (1..=2).for_each(|it| cluster.kill(it));
+    client.save(&[revocation(&owner, group)]).await;
+    join_by(&mut cluster, 3, 5).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_counts_towards_a_revocation_once_the_others_have_heard_of_it() {
+    let (mut cluster, [owner, _]) = (Cluster::start(3).await, two_devices());
+    let group = cluster.connect(1).await.found(&owner).await;
+    join_by(&mut cluster, 1, 4).await;
+    cluster.drain(1);
+    cluster.until_drained(1).await;
+    (1..=2).for_each(|it| cluster.kill(it));
+    (cluster.connect(3).await)
+        .save(&[revocation(&owner, group)])
+        .await;
 }
 
 #[tokio::test]
@@ -279,7 +324,7 @@ async fn a_node_that_has_lost_a_revocation_with_its_disk_vouches_for_nobody() {
 
 #[tokio::test]
 async fn a_slow_zone_stops_no_group_that_has_a_majority_without_it() {
-    let zone = |layout: &mut hearth_server::ops::cluster::Layout| {
+    let zone = |layout: &mut Layout| {
         let nodes = layout.nodes.iter_mut().zip(["a", "b", "c", "c"]);
         nodes.for_each(|(node, zone)| node.zone = zone.into());
     };

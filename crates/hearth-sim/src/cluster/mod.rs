@@ -164,7 +164,7 @@ impl<M: Machine> Cluster<M> {
                 address: id.to_string(),
                 ..NodeInfo::default()
             };
-            make(self, Change::Amend(revision, Amendment::Admit(id, info)));
+            make(self, Change::Amend(revision, Amendment::Welcome(id, info)));
         }
         for (shard, placement) in planned.placements().clone() {
             make(

@@ -29,7 +29,7 @@ pub(super) fn join(cluster: &mut Cluster) {
         address: id.to_string(),
         ..NodeInfo::default()
     };
-    amend(cluster, Amendment::Admit(id, info));
+    amend(cluster, Amendment::Welcome(id, info));
 }
 
 pub(super) fn start_move(cluster: &mut Cluster, shard: ShardId, nodes: &[u16]) {

@@ -36,15 +36,21 @@ fn founded(zones: &[&str], replicas: usize) -> Catalog {
 }
 
 #[test]
-fn a_node_with_shards_may_have_started_though_it_has_claimed_no_folder() {
-    let (mut catalog, newcomer) = (founded(&["a", "b", "c"], 3), NodeId(4));
-    assert_eq!(catalog.folder(NodeId(3)), None);
-    assert!(catalog.may_have_started(NodeId(3)));
-    let admission = Amendment::Admit(newcomer, info(newcomer, "a"));
-    amend(&mut catalog, admission).unwrap();
-    assert!(!catalog.may_have_started(newcomer));
-    catalog.apply(Change::ClaimFolder(newcomer, FolderName([4; 8])));
-    assert!(catalog.may_have_started(newcomer));
+fn newcomers_are_introduced_in_turn_once_half_of_the_older_nodes_have_heard_of_them() {
+    let mut catalog = founded(&[""; 5], 3);
+    let [sixth, seventh] = [6, 7].map(NodeId);
+    for node in [sixth, seventh] {
+        amend(&mut catalog, Amendment::Welcome(node, info(node, ""))).unwrap();
+    }
+    let newcomers = |it: &Catalog| Vec::from_iter((1..=8).filter(|n| it.is_newcomer(NodeId(*n))));
+    let next = |it: &Catalog, aware: &[u16]| it.to_introduce(|node, _| aware.contains(&node.0));
+    assert_eq!(newcomers(&catalog), [6, 7, 8]);
+    assert_eq!(next(&catalog, &[1, 2, 6, 7]), None);
+    assert_eq!(next(&catalog, &[1, 2, 3]), Some(sixth));
+    amend(&mut catalog, Amendment::Introduce(sixth)).unwrap();
+    assert_eq!(newcomers(&catalog), [7, 8]);
+    assert_eq!(next(&catalog, &[1, 2, 7]), None);
+    assert_eq!(next(&catalog, &[1, 2, 6]), Some(seventh));
 }
 
 #[test]
@@ -120,7 +126,7 @@ fn a_node_is_removed_only_once_others_hold_its_shards_and_never_comes_back() {
     let (mut catalog, old, new) = (founded(&[""; 3], 3), NodeId(3), NodeId(4));
     let catalog = &mut catalog;
     let assign = |duty| Amendment::Assign(old, duty);
-    let admit = |node, at| Amendment::Admit(node, info(at, ""));
+    let admit = |node, at| Amendment::Welcome(node, info(at, ""));
     assert_eq!(
         amend(catalog, assign(Duty::Leaving)),
         Err(Objection::TooFew(3))

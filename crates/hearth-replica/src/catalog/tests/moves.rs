@@ -19,7 +19,11 @@ impl World {
 
     fn join(&mut self, zone: &str) -> NodeId {
         let node = NodeId(self.catalog.last_node().0 + 1);
-        amend(&mut self.catalog, Amendment::Admit(node, info(node, zone))).unwrap();
+        amend(
+            &mut self.catalog,
+            Amendment::Welcome(node, info(node, zone)),
+        )
+        .unwrap();
         self.outlook.nodes.insert(node, Health::Up);
         node
     }

@@ -38,9 +38,7 @@ use self::book::PART_ORDERS;
 pub(crate) use self::extent::Extent;
 pub(crate) use self::halts::Halts;
 use self::spreading::Obey;
-pub(crate) use self::spreading::{
-    CONFIRMED_FOR_MS, IsPurged, may_be_split, spread, spread_revoked,
-};
+pub(crate) use self::spreading::{CONFIRMED_FOR_MS, IsPurged, spread, spread_revoked};
 use super::unlisted::{Groups, Unlisted};
 use crate::node::{Node, Request, Unreachable};
 

@@ -154,8 +154,9 @@ pub(crate) async fn spread(node: &Node, order: Order, given: Vec<Given>) -> Exte
 pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bool {
     let (mut answers, _) = tell_all(&node, Obey::Revoked(devices.clone())).await;
     let (all, peers) = (Vec::from_iter(node.all_known()), node.peers());
-    let [present, earlier] = known_sets(&all).map(<[_]>::to_vec);
-    let sides = [present, earlier, node.voters_of(ShardId::CATALOG)];
+    let catalog = node.catalog();
+    let mut sides = known_sets(&all, |it| catalog.is_newcomer(it));
+    sides.push(node.voters_of(ShardId::CATALOG));
     if is_held_on(&sides, &answers) {
         return true;
     }
@@ -186,19 +187,11 @@ pub(crate) async fn spread_revoked(node: Arc<Node>, devices: Vec<Revoked>) -> bo
     holds
 }
 
-/// What a node that is out of reach may take for all nodes, since it may not have heard of the newest.
-fn known_sets(all: &[NodeId]) -> [&[NodeId]; 2] {
-    [all, all.split_last().map_or(all, |(_, older)| older)]
-}
-
-/// Whether the nodes that are out of reach could go on by themselves. No node may join then, since it would count
-/// towards a half that they know nothing of. One that has never started serves nobody.
-pub(crate) async fn may_be_split(node: &Node) -> bool {
-    let (all, catalog) = (Vec::from_iter(node.all_known()), node.catalog());
-    let heard = node.peers().sound_out(all.clone()).await;
-    let is_away =
-        |it: &&NodeId| **it != node.id() && !heard.contains(it) && catalog.may_have_started(**it);
-    (known_sets(&all).iter()).any(|nodes| 2 * nodes.iter().filter(is_away).count() > nodes.len())
+/// What the nodes that are out of reach may take for all nodes, since they may not have heard of the newcomers.
+fn known_sets(all: &[NodeId], is_newcomer: impl Fn(NodeId) -> bool) -> Vec<Vec<NodeId>> {
+    let before = |newcomer: &NodeId| Vec::from_iter(all.iter().copied().filter(|it| it < newcomer));
+    let earlier = all.iter().filter(|it| is_newcomer(**it)).map(before);
+    earlier.chain([all.to_vec()]).collect()
 }
 
 /// Whether at least half of each side has confirmed.
@@ -249,16 +242,19 @@ mod tests {
 
     #[test]
     fn a_newcomer_makes_no_half_against_a_majority_that_has_not_heard_of_it() {
-        let all = Vec::from_iter((1..=6).map(NodeId));
-        let is_held = |nodes: [u16; 3]| {
+        let is_held = |all: u16, known: u16, nodes: &[u16]| {
             let stored = || Obeying {
                 is_stored: true,
                 ..Obeying::default()
             };
-            let answers = nodes.map(|it| (NodeId(it), stored()));
-            is_held_on(&known_sets(&all).map(<[_]>::to_vec), &answers.into())
+            let answers = nodes.iter().map(|it| (NodeId(*it), stored()));
+            let sides = known_sets(&Vec::from_iter((1..=all).map(NodeId)), |it| it.0 > known);
+            is_held_on(&sides, &answers.collect())
         };
-        assert_eq!([[1, 2, 6], [1, 2, 5]].map(is_held), [false, true]);
+        assert!(!is_held(6, 5, &[1, 2, 6]));
+        assert!(!is_held(7, 5, &[1, 2, 6, 7]));
+        assert!(is_held(6, 5, &[1, 2, 5]));
+        assert!(is_held(6, 6, &[1, 2, 6]));
     }
 
     #[test]

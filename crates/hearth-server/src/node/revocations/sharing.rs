@@ -12,8 +12,8 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -56,6 +56,8 @@ pub(super) struct Hearing {
     /// The length of each peer's list that is still arriving.
     arriving: RwLock<HashMap<NodeId, usize>>,
     pub(super) words: RwLock<Words>,
+    /// The newest node that any peer has named.
+    newest: AtomicU16,
 }
 
 impl Hearing {
@@ -120,6 +122,8 @@ struct Part {
     /// Whether the sender may lack something that it once confirmed.
     #[serde(default)]
     may_have_forgotten: bool,
+    /// The newest node in the sender's catalog.
+    newest: NodeId,
 }
 
 impl Message for Part {
@@ -312,7 +316,10 @@ impl Node {
             self.consult(*node, now, true);
         }
         let until_ms = (self.revocations.hearing.words.read()).of_majority_ms(self.id(), &all);
-        came_ms < until_ms || self.has_all(ShardId::CATALOG, came_ms)
+        // A revocation is counted without a newcomer only until half have heard of it, and one of them may have answered.
+        let newest = NodeId(self.revocations.hearing.newest.load(Relaxed));
+        let knows_all = all.last() >= Some(&newest) || self.is_removed(newest);
+        knows_all && came_ms < until_ms || self.has_all(ShardId::CATALOG, came_ms)
     }
 
     pub(in crate::node) fn take_voters(&self, shard: ShardId, voters: Vec<NodeId>) {
@@ -347,21 +354,24 @@ impl Node {
         let (left, remembers) = (words.remainders(self.id(), now_ms()), words.remembers());
         drop(words);
         let (devices, next) = self.revocations.after(place, digest);
+        let catalog = self.catalog();
         let answer = Part {
             asked,
             devices,
             next,
             count: self.revocations.list.count(),
             orders: self.orders.digest(),
-            halts: Halts::of(&self.catalog()),
+            halts: Halts::of(&catalog),
             left,
             may_have_forgotten: !remembers,
+            newest: catalog.nodes().keys().last().copied().unwrap_or(NodeId(0)),
         };
         self.peers.send(from, &answer).ok();
     }
 
     fn hear_part(self: &Arc<Self>, from: NodeId, mut part: Part) {
         let (asked, next) = (part.asked, part.next);
+        (self.revocations.hearing.newest).fetch_max(part.newest.0, Relaxed);
         let is_last = part.devices.len() < PART_DEVICES;
         self.learn_missed(std::mem::take(&mut part.devices));
         let arriving = &self.revocations.hearing.arriving;

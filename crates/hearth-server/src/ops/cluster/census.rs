@@ -72,6 +72,8 @@ pub(super) struct Answer {
     efforts: Vec<(ShardId, Effort)>,
     surge: bool,
     last_invited: NodeId,
+    /// The newest node in its copy of the catalog.
+    newest: NodeId,
     /// The shards with no leader of which it has bodies.
     stranded: Vec<ShardId>,
     /// The data folder that it runs on, unless it is stopping.
@@ -117,6 +119,8 @@ pub(super) struct Census {
     /// Those of each node that has answered.
     standings: BTreeMap<NodeId, BTreeMap<ShardId, Standing>>,
     pub(super) rates: BTreeMap<NodeId, u64>,
+    /// The newest node that each has heard of.
+    pub(super) newest: BTreeMap<NodeId, NodeId>,
     /// What each shard's replicas have said of its heat, in order.
     heats: BTreeMap<ShardId, Vec<u64>>,
     pub(super) efforts: Efforts,
@@ -209,6 +213,7 @@ impl Steward {
             efforts: self.meter.efforts(),
             surge,
             last_invited: self.door.last_invited(),
+            newest: catalog.last_node(),
             stranded,
             folder,
         }
@@ -279,6 +284,7 @@ impl Steward {
             empty: BTreeSet::new(),
             standings: BTreeMap::new(),
             rates: BTreeMap::new(),
+            newest: BTreeMap::new(),
             heats: BTreeMap::new(),
             efforts: Efforts::new(),
             disputed: BTreeSet::new(),
@@ -354,6 +360,7 @@ impl Census {
         self.awaits.insert(node, answer.awaits);
         (self.standings).extend(answer.standings.map(|it| (node, BTreeMap::from_iter(it))));
         self.rates.insert(node, answer.rate);
+        self.newest.insert(node, answer.newest);
         self.disputed.extend(answer.disputed);
         for led in answer.led {
             let is_newest = (self.leaders.get(&led.shard)).is_none_or(|it| it.0 < led.term);

@@ -18,7 +18,6 @@ use tokio::time::{sleep, timeout};
 use super::join::{Application, Welcome, receive, send};
 use super::{Steward, Token};
 use crate::node::Newcomers;
-use crate::node::orders::may_be_split;
 use crate::{Config, credentials};
 
 /// The longest that a token can be good for.
@@ -184,14 +183,9 @@ impl Steward {
         let is_removed = self.node.orders.removed().contains(&node);
         ensure!(!is_removed, "node {node} was removed; make another token");
         let welcome = async {
-            ensure!(
-                !may_be_split(&self.node).await,
-                "most of the cluster's nodes are out of reach, and may be going on by themselves; bring \
-                 them back, or remove those that are gone for good, and try again"
-            );
             let mut credentials = credentials::read_shared(&config.credentials)?;
             credentials.extend(files);
-            let admission = |_: &_| Amendment::Admit(node, application.info.clone());
+            let admission = |_: &_| Amendment::Welcome(node, application.info.clone());
             let catalog = self.amend(admission).await;
             let catalog = catalog.map_err(|problem| anyhow::anyhow!(problem.message))?;
             let peers = catalog.nodes().iter();

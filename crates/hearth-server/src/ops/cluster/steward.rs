@@ -151,6 +151,11 @@ impl Steward {
                 tracing::info!(%shard, ?from, ?to, ?lenders, heat, "moving a shard");
             }
         }
+        let has_heard = |node, newcomer| census.newest.get(&node) >= Some(&newcomer);
+        if let Some(newcomer) = catalog.to_introduce(has_heard) {
+            let introduction = Amendment::Introduce(newcomer);
+            changes.push(Change::Amend(catalog.revision(), introduction));
+        }
         // A node that no placement names goes on voting until its shards have settled.
         if changes.is_empty() && census.settled() == census.living() {
             let removal = |node| Amendment::Assign(node, Duty::Removed);
