@@ -10,7 +10,7 @@ if ! cmp -s "$here/requirements.txt" "$venv/requirements.txt"; then
   cp "$here/requirements.txt" "$venv"
 fi
 
-if [[ -z ${HEARTH:-} && ${1:-short} =~ ^(short|long|aftermath|lasting)$ ]]; then
+if [[ -z ${HEARTH:-} && ${1:-short} =~ ^(short|long|aftermath|lasting|private)$ ]]; then
   (cd "$here/.." && cargo build --package hearth)
   HEARTH=${CARGO_TARGET_DIR:-$here/../target}/debug/hearth
 fi

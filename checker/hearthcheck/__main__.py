@@ -14,9 +14,11 @@ import time
 from pathlib import Path
 
 from .aftermath import seeds
-from .check import check
+from .check import Report, check
 from .history import History
 from .model.formats import Device
+from .private import checks as private_checks
+from .private import play as private
 from .run import disks, lasting
 from .run.cluster import Stuck
 from .run.epochs import DISASTERS
@@ -67,6 +69,11 @@ def parser() -> argparse.ArgumentParser:
     lasts = modes.add_parser("lasting", help="every client is served while one fault lasts")
     lasts.add_argument("--fault", action="append", choices=lasting.FAULTS, help="only this one")
     lasts.add_argument("--hearth", type=Path, default=os.environ.get("HEARTH"))
+    shut = modes.add_parser("private", help="a private channel and reports, under faults")
+    shut.add_argument("--seed", type=int, default=1, help="an odd one makes the group public")
+    shut.add_argument("--fault", action="append", default=[], help="only this one; repeatable")
+    shut.add_argument("--keep", action="store_true", help="keep the files of a clean run too")
+    shut.add_argument("--hearth", type=Path, default=os.environ.get("HEARTH"))
     return top
 
 
@@ -80,6 +87,9 @@ def founder_in(file: Path | None) -> Device:
 
 
 def make_histories(options: argparse.Namespace, folder: Path) -> list[History]:
+    if options.mode == "private":
+        faults, hearth = options.fault or private.FAULTS, options.hearth.resolve()
+        return [asyncio.run(private.play(options.seed, faults, hearth, folder / "cluster"))]
     seed, rate = options.seed, options.rate
     if options.mode == "against":
         founder = founder_in(options.founder)
@@ -109,6 +119,11 @@ def kept_history(options: argparse.Namespace) -> History:
     return history
 
 
+def judged(history: History) -> Report:
+    is_private = any("createPrivateChannel" in edit.action for edit in history.edits)
+    return private_checks.check(history) if is_private else check(history)
+
+
 def outlast(options: argparse.Namespace) -> int:
     folder, failed = Path(tempfile.mkdtemp(prefix="hearthcheck-lasting-")), False
     faults = options.fault or lasting.FAULTS
@@ -134,7 +149,7 @@ def main() -> int:
     if options.mode == "judge" and options.history.suffix == ".json":
         return seeds.judge_kept(options.history)
     if options.mode == "judge":
-        report = check(kept_history(options))
+        report = judged(kept_history(options))
         print(report)
         return int(bool(report.broken))
 
@@ -149,7 +164,7 @@ def main() -> int:
     names = ("history.cbor", "new-epoch.cbor")
     for name, history in zip(names, make_histories(options, folder), strict=False):
         history.save(folder / name)
-        report = check(history)
+        report = judged(history)
         print(f"\n{name}\n{report}", flush=True)
         broken |= bool(report.broken)
     if options.mode == "against":

@@ -40,7 +40,7 @@ class Facts:
         self.feeds = [feed for feed in history.feeds if feed.group == group]
         self.summaries = [asked for asked in history.summaries if asked.group == group]
         self.replies = [(call, call.output) for call in self.calls if call.output]
-        self.host: bytes = next(iter(self.edits.values())).action["found"]["host"]
+        self.host: bytes = history.edits[0].action["found"]["host"]
 
         self.first_sent = history.first_sent()
         self.verdicts: dict[bytes, Map] = {}
