@@ -81,3 +81,5 @@ We have not timed `worst-day`.
 One node was given syncs of 100 ms that wait for each other, and another node was killed. The shards that the dead node had led still had no leader after 28 s, and a retraction was not saved in 90 s.
 The slow node's writes of the log took over a second, so other threads must have had many syncs queued. Checkpoints add at most one. We suspect the caches of texts, but did not trace it.
 A candidate with a quick disk also allows only for its own disk, so it gives up before such a voter's answer comes, and its patience grows by only 75 ms a term.
+
+Both have [been fixed since](bugs/serial-slow-disk-stops-elections.md). The queued syncs were those of the caches' marks.

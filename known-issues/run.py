@@ -25,7 +25,7 @@ PAGES = ("known-issues/README.md", "docs/guarantees.md")
 STORY_LIMIT_S = 300
 CLEAN_UP_S = 20
 # These show their bug only on some runs.
-RACES = frozenset({"relay-reads-certificate-on-clients-thread"})
+RACES: frozenset[str] = frozenset()
 EXPECTED = "expected failure"
 LUCKY = "passed, as a race may"
 CONTROLLED = "passed without its trigger"

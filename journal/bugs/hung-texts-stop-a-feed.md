@@ -7,5 +7,5 @@
   Frames, views, replies, refills and hand-overs all read so. Sweeps, lending and a stalled replica's erasing still wait for the disk.
 - **Options that lost, by reasoning alone.** A deadline around each caller would leave the hung threads in their classes. To hand every read to another thread would add two wake-ups to each view.
 - **Cost.** A frame is now cut by the sizes that its entries state, so that its texts can be read together. A file system that lacks `RWF_NOWAIT`, such as tmpfs, costs a thread for each batch.
-- **Left.** A read from memory may still update the file's time of access, and so wait for a hung file system's own journal. We did not try that.
+- **Left at first.** Lending, a stalled replica's erasing and the time of access are [fixed since](hung-texts-stop-lending-and-erasing.md).
 - **Tests.** `a_reader_who_is_behind_gets_a_retraction_from_a_node_whose_texts_hang`, whose feed gave nothing for 90 s without the fix, and `a_hung_disk_ties_up_one_thread_and_what_is_in_memory_is_still_read`.

@@ -6,4 +6,4 @@
 - **Fix:** An answer and its absence have different types, and a search is sure only once a majority of the voters has answered. A replica that has the text in its journal, or cannot look, says that it may have it.
 - **Test:** `a_text_is_not_called_unavailable_while_the_other_replicas_do_not_answer`.
 - **Cost:** A reply that lacks a text is `stale` more often, while most replicas are slow or quiet.
-- **Left:** A replica that was emptied and is still copying its texts counts in that majority. So with the only other holder silent, a text can still be called `unavailable`.
+- **Left at first:** A replica that was emptied counted in that majority. [That is fixed too](emptied-replica-counts-as-lacking.md).

@@ -8,6 +8,7 @@ use super::packet::{Body, MAX_NUMBER, Message, Notice, Packet, Standing};
 use super::replica::Replica;
 use super::term::epoch_of;
 use super::witness::Finding;
+use super::writer::LONGEST_EXCHANGE_MS;
 use super::writer::encode;
 use super::{Consensus, Hint, Leftover, Task};
 use crate::NodeId;
@@ -89,6 +90,7 @@ impl Consensus {
             peer.suspect_ms.take_if(|_| peer.tie.may_pause);
             (peer.trip).hear(&packet.timing, peer.tie.near_since_ms(), host.now_ms);
             peer.fitness = packet.fitness;
+            peer.exchange_ms = packet.exchange_ms.min(LONGEST_EXCHANGE_MS);
             peer.ailments.clone_from(&packet.ailments);
             match peer.ailments.is_empty() {
                 true => host.peers.ailing.remove(&from),

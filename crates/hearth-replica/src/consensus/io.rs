@@ -80,6 +80,7 @@ pub enum Task {
         term: u64,
     },
     /// A read is confirmed: the state now holds all that was committed before it was asked for.
+    /// This may pass tasks of any kind but [`Task::Show`].
     Read(Token),
     /// Report a chunk of a snapshot, of about a megabyte, as [`Report::Exported`]. A new
     /// `export` number starts a snapshot of the newest flushed state, which must stay the same

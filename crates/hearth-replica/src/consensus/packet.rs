@@ -28,6 +28,8 @@ pub struct Packet {
     pub(super) testimony: Testimony,
     pub(super) tickets: super::ticket::Talk,
     pub(super) fitness: Fitness,
+    /// The sender's [exchange](super::writer::Writer::exchange_ms).
+    pub(super) exchange_ms: u64,
     /// The sender's copies that are not sound.
     pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// The sender's wall clock, in milliseconds since 1970.

@@ -24,6 +24,8 @@ pub(super) struct Peer {
     pub(super) trip: Trip,
     pub(super) tie: Tie,
     pub(super) fitness: Fitness,
+    /// What it last said of its disk.
+    pub(super) exchange_ms: u64,
     pub(super) ailments: BTreeMap<ShardId, Ailment>,
     /// Whether it gets a packet at the next poll even if there is no message.
     pub(super) owed_packet: bool,
@@ -43,6 +45,7 @@ impl Default for Peer {
             trip: Trip::default(),
             tie: Tie::default(),
             fitness: Fitness::default(),
+            exchange_ms: 0,
             ailments: BTreeMap::new(),
             owed_packet: false,
             foreign: false,

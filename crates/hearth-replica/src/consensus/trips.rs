@@ -19,6 +19,8 @@ const RIVAL_SPEEDUP: u64 = 5;
 const HOPELESS_MS: u64 = 3_000;
 /// So it gives way to any whose trips are no longer than this.
 const RIVAL_TRIP_MS: u64 = HOPELESS_MS / 2;
+/// From this long, other nodes' edits may never get their verdicts. So it gives way to any that are twice as quick.
+const STRANDED_MS: u64 = 2 * HOPELESS_MS;
 /// A line that has been slow for this long is remembered so for the next.
 const SPELL_MS: u64 = 1_000;
 const MEMORY_MS: u64 = 10_000;
@@ -35,9 +37,10 @@ pub(super) fn delay_ms(trip_ms: u64) -> u64 {
 
 /// The longest trip between others for which a node with this trip gives way to them.
 pub(super) fn rival_ms(trip_ms: u64) -> u64 {
-    match trip_ms < HOPELESS_MS {
-        true => BEAT_MS + delay_ms(trip_ms) / RIVAL_SPEEDUP,
-        false => RIVAL_TRIP_MS,
+    match trip_ms {
+        ..HOPELESS_MS => BEAT_MS + delay_ms(trip_ms) / RIVAL_SPEEDUP,
+        HOPELESS_MS..STRANDED_MS => RIVAL_TRIP_MS,
+        STRANDED_MS.. => trip_ms / 2,
     }
 }
 

@@ -28,8 +28,10 @@ const DISK_STALL_MS: u64 = 1_200;
 const MACHINE_STALL_MS: u64 = 5_000;
 /// A node gets its shards back once it has been fit for this long.
 const REST_MS: u64 = 2_000;
-/// A write that takes this long is taken for hung, so any peer is better.
+/// A write that takes this long, and far longer than the last ones, is taken for hung. Any peer is then better.
 const SLOWEST_MS: u64 = 8_000;
+/// Disks whose exchanges take this long make a verdict outlast a client's patience.
+const SLOW_EXCHANGE_MS: u64 = 4_000;
 /// A node counts as slow for this long after a stall.
 const SLOW_FOR_MS: u64 = 15_000;
 /// The batches that lagging followers share. Answers to proposals wait behind them on the link.
@@ -129,9 +131,20 @@ impl Consensus {
         trips.flatten().max().unwrap_or(0)
     }
 
-    /// How long a question and its answer wait for disks that are always as slow as this node's.
+    /// How long a question and its answer wait for the slowest disk, of this node's and its present peers'.
     pub fn disk_exchange_ms(&self) -> u64 {
-        self.host.writer.exchange_ms()
+        let nodes = self.host.peers.active.iter().chain([&self.host.node]);
+        let exchanges = nodes.filter_map(|node| self.host.exchange_ms(*node));
+        exchanges.max().unwrap_or(0)
+    }
+
+    /// Whether this node is writing, and most of those that it hears have disks so slow that a verdict takes seconds.
+    /// A client would then gain nothing by a move, and lose the answer that it waits for.
+    pub fn waits_for_slow_disks(&self) -> bool {
+        let nodes = self.host.peers.active.iter().chain([&self.host.node]);
+        let exchanges = nodes.filter_map(|node| self.host.exchange_ms(*node));
+        let margin = exchanges.map(|ms| if ms >= SLOW_EXCHANGE_MS { 1 } else { -1 });
+        self.host.writer.is_writing() && margin.sum::<i32>() > 0
     }
 
     /// The shortest queue on the line to any peer that has just been heard. If it is long, it is probably
@@ -247,8 +260,9 @@ impl Consensus {
                 .any(|r| r.machine_stuck_ms(host.now_ms) >= MACHINE_STALL_MS);
         let is_failing = upkeep.leaving || is_crawling || host.is_disk_full();
         let is_unfit = is_failing || is_stalled;
+        let slowest_ms = SLOWEST_MS.max(host.writer.exchange_ms());
         host.is_only_slow =
-            !is_failing && (DISK_STALL_MS..SLOWEST_MS).contains(&host.writer.busy_ms(host.now_ms));
+            !is_failing && (DISK_STALL_MS..slowest_ms).contains(&host.writer.busy_ms(host.now_ms));
         if is_unfit && host.fitness != Fitness::Unfit && !upkeep.leaving {
             let cause = match (is_stalled, is_crawling) {
                 (true, _) => "the disk is stalled",

@@ -18,6 +18,9 @@ const LOADS_MS: u64 = 40;
 /// A job whose changes are awaited takes no further read once it has this much to read.
 const AWAITED_LOAD_BYTES: usize = 1 << 20;
 
+/// No disk is allowed more for an [exchange](Writer::exchange_ms).
+pub(super) const LONGEST_EXCHANGE_MS: u64 = 60_000;
+
 /// The keys of the write-ahead log's values. Those below these are shards' numbers.
 pub(super) mod key {
     pub(crate) const NODE: u32 = 1 << 16;
@@ -142,8 +145,7 @@ impl Writer {
     /// How long a question and its answer wait for disks that are always as slow as this one. Each is synced,
     /// behind the job that is running. A single stall does not count.
     pub(super) fn exchange_ms(&self) -> u64 {
-        const MOST_MS: u64 = 30_000;
-        (4 * self.syncs_ms[0].min(self.syncs_ms[1])).min(MOST_MS)
+        (4 * self.syncs_ms[0].min(self.syncs_ms[1])).min(LONGEST_EXCHANGE_MS)
     }
 
     pub(super) fn has_less_free_than(&self, bytes: u64) -> bool {

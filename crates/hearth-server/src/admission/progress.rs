@@ -5,7 +5,7 @@
 //! long each has waited. Only a shard that decides nothing has its batches handed back.
 //!
 //! A verdict that comes after that shows that its leader was only slow. Batches then wait for as long as that leader
-//! takes, or this node's own disk would. Otherwise each new sending would be handed back just before its own verdict, for ever.
+//! takes, or the nodes' disks would. Otherwise each new sending would be handed back just before its own verdict, for ever.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -38,7 +38,7 @@ pub(super) struct Standing {
     pub(super) since: Instant,
     /// The round trip between nodes, if it has been proposed.
     pub(super) trip: Duration,
-    /// What this node's own disk would add to that.
+    /// What the nodes' disks would add to that.
     pub(super) disk: Duration,
     pub(super) leader: Option<NodeId>,
     /// Whether that leader has it now.

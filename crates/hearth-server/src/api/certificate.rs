@@ -13,6 +13,7 @@ use rustls::server::{ClientHello, ResolvesServerCert, ServerConfig};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::spawn_blocking;
 use x509_cert::der::{AnyRef, Decode};
 
 use crate::credentials;
@@ -60,7 +61,9 @@ async fn keep_renewing(tls: Tls, shown: Weak<Shown>, mut hangups: Signal) {
     while hangups.recv().await.is_some()
         && let Some(shown) = shown.upgrade()
     {
-        match sound_certificate(&tls) {
+        let files = tls.clone();
+        let read = spawn_blocking(move || sound_certificate(&files)).await;
+        match read.unwrap_or_else(|error| Err(error.into())) {
             Ok(certified) => {
                 *shown.0.write() = certified.into();
                 tracing::info!("read the certificate again");
@@ -112,4 +115,41 @@ fn ensure_in_date(tls: &Tls, certified: &CertifiedKey) -> Result<()> {
         format_rfc3339_seconds(from)
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use rustix::fs::{CWD, Mode, OFlags, mkfifoat, open};
+    use rustix::process::{Signal, getpid, kill_process};
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_that_hangs_holds_up_no_thread_that_serves() {
+        let folder = tempfile::tempdir().unwrap();
+        let [certificate, key] = ["tls.pem", "tls.key"].map(|it| folder.path().join(it));
+        let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        fs::write(&certificate, made.cert.pem()).unwrap();
+        fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+        let (tls, (done, has_gone_on)) = (Tls { certificate, key }, mpsc::channel());
+        let serve = async move {
+            let _config = server_config(&tls).unwrap();
+            fs::remove_file(&tls.certificate).unwrap();
+            mkfifoat(CWD, &tls.certificate, Mode::RWXU).unwrap();
+            kill_process(getpid(), Signal::HUP).unwrap();
+            // This succeeds only while another thread waits to read.
+            let flags = OFlags::WRONLY | OFlags::NONBLOCK;
+            while open(&tls.certificate, flags, Mode::empty()).is_err() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            done.send(()).unwrap();
+        };
+        let mut one_thread = tokio::runtime::Builder::new_current_thread();
+        std::thread::spawn(move || one_thread.enable_all().build().unwrap().block_on(serve));
+        has_gone_on.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
 }

@@ -10,7 +10,8 @@
 //! A reader waits only a short while, and not at all for a node that is quiet. But the search goes on
 //! without it, and what that finds is kept for its next call. So a slow way is never taken for none.
 //!
-//! Safety: any majority of the voters has each saved text. So a search is sure only once a majority has answered.
+//! Safety: any majority of voters whose caches are [filled](super::marks::Marks::is_filled) has each saved text. So a search
+//! is sure only once such a majority has answered, or else every voter and lender.
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
@@ -24,7 +25,7 @@ use futures_util::{FutureExt, StreamExt};
 use hearth_client::count;
 use hearth_core::Cid;
 use hearth_core::wire::call::{Body, BodyRef};
-use hearth_replica::NodeId;
+use hearth_replica::{NodeId, ShardId};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -68,19 +69,25 @@ pub(crate) struct Found<T = Vec<Body>> {
     pub(crate) bodies: T,
     /// Whether a replica may have more, and cannot give it yet.
     pub(crate) is_unsure: bool,
+    /// Whether the node that answers so has a filled cache.
+    is_filled: bool,
 }
 
 impl Found {
     fn sure(bodies: Vec<Body>) -> Self {
-        let is_unsure = false;
-        Self { bodies, is_unsure }
+        Self {
+            bodies,
+            ..Self::default()
+        }
     }
 }
 
 impl Found<Fetched> {
     fn unsure() -> Self {
-        let (bodies, is_unsure) = (Fetched::default(), true);
-        Self { bodies, is_unsure }
+        Self {
+            is_unsure: true,
+            ..Self::default()
+        }
     }
 
     /// Takes over what a flight says of one body.
@@ -252,11 +259,15 @@ impl Bodies {
         result: oneshot::Sender<Arc<Found<Fetched>>>,
     ) {
         let (peers, ask) = (self.node.peers(), &ask);
-        let voters = self.node.voters_of(ask.origin.shard);
+        let (voters, was_filled) = (
+            self.node.voters_of(ask.origin.shard),
+            self.is_filled(ask.origin.shard),
+        );
+        let mut silent = BTreeSet::from_iter(self.node.catalog().holders(ask.origin.shard));
+        silent.extend(&voters);
         let mut places = whereabouts::look_up(&self.node, ask.origin.group, &ask.wanted).await;
         if let Some(places) = &mut places {
-            places.extend(&voters);
-            places.extend(self.node.catalog().holders(ask.origin.shard));
+            places.extend(&silent);
         }
         let mut replies = self.ask_at(places, ask);
         count!("bodies_sought", ask.wanted.len());
@@ -279,21 +290,25 @@ impl Bodies {
             });
         }
         // The reader has looked here already.
-        let (mut silent, mut is_unsure) = (voters.clone(), false);
-        silent.retain(|it| *it != self.node.id());
+        silent.remove(&self.node.id());
+        let mut filled = BTreeSet::from_iter(was_filled.then_some(self.node.id()));
+        let mut is_unsure = false;
         while found.len() < ask.wanted.len()
             && let Some(reply) = awaited.next().await
         {
             let Some((node, reply)) = reply else { continue };
-            silent.retain(|it| *it != node);
+            silent.remove(&node);
+            filled.extend(reply.is_filled.then_some(node));
             is_unsure |= reply.is_unsure;
             found.extend(genuine(&ask.wanted, reply.bodies));
         }
         drop(awaited);
         count!("bodies_found", found.len());
+        let is_majority = 2 * voters.iter().filter(|it| filled.contains(it)).count() > voters.len();
         let found = Arc::new(Found {
             bodies: found,
-            is_unsure: is_unsure || 2 * silent.len() >= voters.len(),
+            is_unsure: is_unsure || !(is_majority || silent.is_empty() && !voters.is_empty()),
+            is_filled: false,
         });
         result.send(found.clone()).ok();
 
@@ -397,6 +412,8 @@ impl Bodies {
         let Ask { origin, wanted, .. } = ask;
         self.is_in(origin.epoch).then_some(())?;
         let Origin { shard, group, .. } = origin;
+        // First, since it may be filled only after the look.
+        let is_filled = self.is_filled(shard);
         let (mut found, mut missing) = (Vec::new(), wanted);
         if self.node.route(shard).answers {
             let asked = missing.clone();
@@ -434,7 +451,13 @@ impl Bodies {
         Some(Found {
             bodies: found,
             is_unsure,
+            is_filled,
         })
+    }
+
+    fn is_filled(&self, shard: ShardId) -> bool {
+        let ward = self.wards.read().get(&shard).cloned();
+        ward.is_some_and(|it| it.marks.lock().is_filled)
     }
 }
 

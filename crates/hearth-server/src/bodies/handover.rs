@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::share::{Share, Taken};
-use super::synced::ANSWER_WAIT;
 use super::{Bodies, Origin, Quorum, Shown};
 use crate::node::{Lane, Request};
 use crate::turns::Line;
@@ -74,7 +73,7 @@ impl Bodies {
         let mut synced = synced.into_iter();
         texts.retain(|_| synced.next() != Some(true));
         // Replicas that are too slow to answer are given no more to do.
-        if texts.is_empty() || began.elapsed() >= ANSWER_WAIT {
+        if texts.is_empty() || began.elapsed() >= self.answer_wait() {
             return texts.is_empty();
         }
         count!("runs_handed_over");

@@ -154,16 +154,28 @@ impl Bodies {
         let lend = move |this: &Self| {
             let sizes = wanted.iter().map(|it| it.size);
             this.with_shelves(origin, sizes, |[records, parts]| {
-                let find = |(name, waiting): (&Name, _)| {
-                    let shelf = if name.is_part { parts } else { records };
-                    let bytes = match waiting {
-                        Some((bytes, false)) if !name.is_part => bytes,
-                        _ => Blob(shelf.get(&name.cached_as.unwrap_or(name.version))?),
-                    };
-                    (bytes.len() == name.size as usize).then_some(bytes)
+                let read = |shelf: &Arc<Shelf>, is_part| {
+                    let names = wanted.iter().filter(|it| it.is_part == is_part);
+                    let ids = names.map(|it| it.cached_as.as_ref().unwrap_or(&it.version));
+                    shelf.get_all_soon(&Vec::from_iter(ids)).into_iter()
                 };
-                wanted.iter().zip(waiting).map(find).collect()
-            })
+                let (mut records, mut parts) = (read(records, false), read(parts, true));
+                // A borrower must not take a text that is late for one that is missing.
+                let find = |(name, waiting): (&Name, _)| {
+                    let cached = if name.is_part {
+                        &mut parts
+                    } else {
+                        &mut records
+                    }
+                    .next()?;
+                    let bytes = match waiting {
+                        Some((bytes, false)) if !name.is_part => Some(bytes),
+                        _ => cached.ok()?.map(Blob),
+                    };
+                    Some(bytes.filter(|it| it.len() == name.size as usize))
+                };
+                wanted.iter().zip(waiting).map(find).collect::<Option<_>>()
+            })?
         };
         self.read(Line::Upkeep, lend).await.ok()?
     }

@@ -127,6 +127,8 @@ pub(crate) struct Bodies {
     wards: RwLock<BTreeMap<ShardId, Arc<Ward>>>,
     unwritten: tending::Unwritten,
     secured: tending::Secured,
+    /// Held by the shard whose turn it is to store its marks unasked.
+    storing: tokio::sync::Mutex<()>,
     borrowing: Semaphore,
     /// Each hand-over has a receiver of this while it lasts.
     handing_over: watch::Sender<()>,
@@ -184,6 +186,7 @@ impl Bodies {
             wards: RwLock::default(),
             unwritten: Default::default(),
             secured: Default::default(),
+            storing: Default::default(),
             borrowing: Semaphore::new(BORROWS),
             handing_over: Default::default(),
             copy_on_write: report::copy_on_write(node.data_path()),

@@ -196,13 +196,18 @@ impl Bodies {
         let [records, files] = ward.shelves();
         // Until then a record that is not found may be the current one.
         self.is_indexed(shard).then_some(())?;
+        let mut is_whole = true;
         for Outdated {
             group, head, posts, ..
         } in news
         {
             for (post, kept) in posts {
-                let record = (kept.as_ref())
-                    .and_then(|(shown, _)| records.get(&post).filter(|it| shown.matches(it)));
+                let Ok(held) = kept.as_ref().map_or(Ok(None), |_| records.get_soon(&post)) else {
+                    // A disk that hangs holds up no erasure on the other.
+                    is_whole = false;
+                    continue;
+                };
+                let record = held.filter(|it| kept.as_ref().is_some_and(|kept| kept.0.matches(it)));
                 let pinned = match kept {
                     Some((_, pinned)) => pinned.or(record.as_deref().map(Record::parts_of)),
                     None => Some(Vec::new()),
@@ -218,7 +223,7 @@ impl Bodies {
                 files.erase_as(&post, unpinned);
             }
         }
-        Some(())
+        is_whole.then_some(())
     }
 
     pub(super) async fn list_outdated(

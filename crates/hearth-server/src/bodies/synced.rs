@@ -9,6 +9,7 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -26,8 +27,8 @@ use super::Bodies;
 use super::ward::Ward;
 use crate::node::{Lane, Request};
 
-/// How long a replica is given to apply the entries and to sync.
-pub(super) const ANSWER_WAIT: Duration = Duration::from_secs(8);
+/// How long a replica is given to apply the entries and to sync, beyond what slow disks take.
+const ANSWER_WAIT: Duration = Duration::from_secs(8);
 /// How much longer the others are given, once a majority has answered and some of it lacks a text.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(50);
 /// The shortest and the longest pause between a replica's looks whether it has applied them.
@@ -92,6 +93,10 @@ impl Request for AreSynced {
 }
 
 impl Bodies {
+    pub(super) fn answer_wait(&self) -> Duration {
+        ANSWER_WAIT + Duration::from_millis(self.node.disk_ms.load(Relaxed))
+    }
+
     /// For each text, whether a majority has it on disk or needs it no more.
     pub(super) async fn are_synced(
         self: &Arc<Self>,
@@ -133,7 +138,7 @@ impl Bodies {
         };
         let ask = |node: &NodeId| self.ask_fellow(*node, &question);
         let mut replies = FuturesUnordered::from_iter(quorum.voters.iter().map(ask));
-        let (mut turn, mut deadline) = (Some(turn), Instant::now() + ANSWER_WAIT);
+        let (mut turn, mut deadline) = (Some(turn), Instant::now() + self.answer_wait());
         let (majority, mut answered) = (quorum.majority(), 0);
         while !askers.is_empty()
             && let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await
@@ -157,7 +162,7 @@ impl Bodies {
     pub(super) async fn tell_synced(self: Arc<Self>, question: AreSynced) -> Option<Vec<bool>> {
         let counts = || self.takes_shares(question.shard) && self.is_in(question.epoch);
         let ward = counts().then(|| self.ward(question.shard))?;
-        let answers = timeout(ANSWER_WAIT, self.sync_texts(&ward, &question.texts)).await;
+        let answers = timeout(self.answer_wait(), self.sync_texts(&ward, &question.texts)).await;
         answers.ok().filter(|_| counts())
     }
 

@@ -20,15 +20,16 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Bodies;
 use super::marks::{GroupMark, Marks};
 use super::mend::Mended;
 use super::pins::Pins;
 
-/// How often the marks are stored. A start sweeps the entries of this long again.
+/// How often the marks are stored, if the disk is quick enough. A start sweeps the entries of this long again.
 const STORE_PERIOD: Duration = Duration::from_secs(30);
+const LONGEST_REST: Duration = Duration::from_secs(1);
 const EARLIER_NOTES: [&str; 4] = ["filled", "handed-on", "unsifted", "doubts"];
 
 /// All that a node has of one shard's bodies.
@@ -257,13 +258,23 @@ fn take_earlier_notes(disk: &dyn Disk, shard: ShardId) -> bool {
 }
 
 impl Bodies {
+    /// The shards take turns, and each then leaves the disk alone for as long as it took. A disk that does one thing
+    /// at a time would otherwise have each write of the log wait behind a sync for every shard.
     pub(super) async fn keep_storing(self: Arc<Self>, ward: Arc<Ward>) {
-        // The shards of a node take turns with its disk.
-        let mut pause = STORE_PERIOD.mul_f64(rand::random_range(0.9..1.1));
         loop {
-            timeout(pause, ward.to_store.notified()).await.ok();
+            let own_turn = async {
+                sleep(STORE_PERIOD).await;
+                self.storing.lock().await
+            };
+            let turn = tokio::select! {
+                () = ward.to_store.notified() => None,
+                turn = own_turn => Some(turn),
+            };
+            let began = Instant::now();
             self.store(&ward).await;
-            pause = STORE_PERIOD;
+            if turn.is_some() {
+                sleep(began.elapsed().min(LONGEST_REST)).await;
+            }
         }
     }
 

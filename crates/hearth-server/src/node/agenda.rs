@@ -1,14 +1,14 @@
 //! Which shard an apply thread works on next.
 //!
-//! A shard's tasks keep their order, but shards need not: a live command or a read should not wait
+//! A shard's tasks keep their order, but shards need not: a live command should not wait
 //! for other shards' backlog, however long that has waited. So live tasks go first, their shards
 //! in turn, and only a flood of them must stop now and then to leave the rest a share.
 //!
-//! In a storm of reads every shard has a live task, and a turn among so many is too little for a hot
+//! In a storm every shard may have a live task, and a turn among so many is too little for a hot
 //! group. So the shard with the most live commands waiting gets as much as all the turns together.
 //!
 //! A command of backlog takes milliseconds, so other shards' live commands also pass it while it runs.
-//! Results that are agreed take no time to show, and pass everything.
+//! Results that are agreed take no time to show, and pass everything. So do reads, which need only the results before them.
 
 use std::collections::VecDeque;
 
@@ -35,7 +35,7 @@ type Place = (ShardId, u64);
 
 #[derive(Default)]
 pub(super) struct Agenda {
-    /// The tasks that show results.
+    /// The tasks that show results, and reads.
     results: VecDeque<Work>,
     shards: HashMap<ShardId, Tasks>,
     /// The shards that have a live task, in turn, each with the number of its last.
@@ -59,11 +59,13 @@ struct Tasks {
 
 impl Agenda {
     pub(super) fn push(&mut self, work: Work) {
-        if matches!(work.task, Task::Show { .. } | Task::Commit { .. }) {
+        if matches!(
+            work.task,
+            Task::Show { .. } | Task::Commit { .. } | Task::Read(_)
+        ) {
             return self.results.push_back(work);
         }
-        let is_live_command = is_live_command(&work);
-        let is_live = is_live_command || matches!(work.task, Task::Read(_));
+        let is_live = is_live_command(&work);
         let tasks = self.shards.entry(work.shard).or_default();
         let place = (work.shard, tasks.taken + tasks.left.len() as u64);
         if !is_live {
@@ -73,8 +75,8 @@ impl Agenda {
         } else {
             self.live.push_back(place);
         }
-        tasks.live_commands += usize::from(is_live_command);
-        tasks.left.push_back((work, is_live_command));
+        tasks.live_commands += usize::from(is_live);
+        tasks.left.push_back((work, is_live));
     }
 
     /// The next task, and whether it is live or stands in the way of one that is.

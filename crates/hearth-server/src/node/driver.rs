@@ -288,6 +288,7 @@ impl Driver {
         self.node.is_slow.store(is_slow, Relaxed);
         (self.node.trip_ms).store(self.consensus.longest_trip_ms(), Relaxed);
         (self.node.disk_ms).store(self.consensus.disk_exchange_ms(), Relaxed);
+        (self.node.waits_for_slow_disks).store(self.consensus.waits_for_slow_disks(), Relaxed);
         // A send to a thread fails only if that has failed, and so is stopping the node.
         if let Some(job) = output.job {
             hearth_client::count!("log_writes");

@@ -151,8 +151,10 @@ pub struct Node {
     pub(crate) is_slow: AtomicBool,
     /// The longest round trip to another node, with what is queued on the link.
     pub(crate) trip_ms: AtomicU64,
-    /// How long a question and its answer wait for disks that are as slow as this node's.
+    /// How long a question and its answer wait for the slowest disk, here or on a peer.
     pub(crate) disk_ms: AtomicU64,
+    /// See [`Consensus::waits_for_slow_disks`].
+    pub(crate) waits_for_slow_disks: AtomicBool,
     /// The time by a majority's clocks.
     pub(crate) clock: clock::Clock,
     inputs: mpsc::UnboundedSender<Input>,

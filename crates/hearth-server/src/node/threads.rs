@@ -104,6 +104,7 @@ impl Opened {
             is_slow: false.into(),
             trip_ms: 0.into(),
             disk_ms: 0.into(),
+            waits_for_slow_disks: false.into(),
             clock: Default::default(),
             inputs: sender,
             reads: Default::default(),

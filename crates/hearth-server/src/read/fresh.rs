@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use hearth_client::now_ms;
 use hearth_core::limits::FRESH_MS;
+use hearth_core::wire::Call;
 use hearth_store::ShardId;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::Rounds;
 use crate::node::Node;
+use crate::turns::Line;
 
 /// How long a read waits for a majority before it is answered as stale.
 const WAIT: Duration = Duration::from_secs(1);
@@ -26,6 +28,8 @@ const WAIT_AGAIN: Duration = Duration::from_millis(200);
 /// How many more of those it waits while the shard has a leader. That shard is busy, and a stale answer
 /// would only be asked for again.
 const BUSY_WAITS: u32 = 20;
+/// How long a check of access waits for a shard that is slow to apply. A relay waits a little longer for its answer.
+const CHECK_WAIT: Duration = Duration::from_secs(18);
 /// One round serves all the views that were in line when it began, for this long.
 const SHARED_MS: u64 = 150;
 
@@ -97,6 +101,25 @@ impl Confirmations {
         self.failing.store(!confirmed, Relaxed);
         confirmed
     }
+
+    /// Whether the last read waited in vain.
+    pub(super) fn is_failing(&self) -> bool {
+        self.failing.load(Relaxed)
+    }
+}
+
+/// Confirms a [check of access](is_access_check) for as long as a shard that is slow to apply takes.
+pub(super) async fn confirm_late(node: &Node, shard: ShardId, asked: Asked) -> bool {
+    let left = CHECK_WAIT.saturating_sub(Duration::from_millis(now_ms() - asked.at_ms));
+    is_led(node, shard)
+        && timeout(left, node.confirm(shard)).await == Ok(Ok(()))
+        && node.catch_up(shard, asked.at_ms, WAIT).await
+}
+
+/// Whether a server makes this call to let a reader into a feed. It must be confirmed after it came, but need not be
+/// fresh, since the feed shuts out whoever loses access later. A reader who is kept out gets no retraction.
+pub(super) fn is_access_check(call: &Call, line: Line<'_>) -> bool {
+    matches!((call, line), (Call::GetMembers(_), Line::Checks))
 }
 
 fn is_led(node: &Node, shard: ShardId) -> bool {

@@ -95,6 +95,11 @@ impl Lines {
         (self.state).send_modify(|state| state.closed.push((a.max(b), a.min(b), lane)));
     }
 
+    pub(crate) fn open(&self, a: usize, b: usize, lane: u8) {
+        let way = (a.max(b), a.min(b), lane);
+        (self.state).send_modify(|state| state.closed.retain(|it| *it != way));
+    }
+
     pub(crate) fn cut(&self, a: usize, b: usize) {
         self.close(a, b, QUICK);
         self.close(a, b, BULK);

@@ -9,7 +9,7 @@ use crate::bodies::{TEXT, attach};
 use crate::calls::newest;
 use crate::handover::long_text;
 use crate::lines::{BULK, Lines};
-use crate::support::{Member, eventually};
+use crate::support::{Group, Member, eventually};
 use crate::undecided_texts::revision;
 
 /// Grows a shard from one replica to three, until a revision has been saved before the first new one could vote.
@@ -55,15 +55,19 @@ async fn so_is_one_that_comes_through_a_new_replica() {
     revise_while_growing(|only| only % 3 + 1).await;
 }
 
-#[tokio::test]
-async fn a_text_is_not_called_unavailable_while_the_other_replicas_do_not_answer() {
+/// Saves a text that node 3 lacks, and cannot ask the others for.
+async fn with_a_text_that_node_3_lacks() -> (Lines, Group) {
     let lines = Lines::start(3, |layout| layout.shards = 1).await;
     let (cluster, owner) = (&lines.cluster, Member::new());
     let mut writer = cluster.connect(1).await;
     let group = writer.found(&owner).await;
     (1..=2).for_each(|it| lines.close(3, it, BULK));
     writer.post(&owner, group, &long_text()).await;
-    let mut reader = cluster.connect(3).await;
+    (lines, group)
+}
+
+async fn assert_not_called_unavailable(lines: &Lines, group: Group) {
+    let mut reader = lines.cluster.connect(3).await;
     for _ in 0..10 {
         let page = eventually("the node has the post", async || {
             let page = reader.call(newest(group), None).await.ok();
@@ -72,4 +76,26 @@ async fn a_text_is_not_called_unavailable_while_the_other_replicas_do_not_answer
         .await;
         assert!(page.stale || page.posts[0].status != PostStatus::Unavailable);
     }
+}
+
+#[tokio::test]
+async fn a_text_is_not_called_unavailable_while_the_other_replicas_do_not_answer() {
+    let (lines, group) = with_a_text_that_node_3_lacks().await;
+    assert_not_called_unavailable(&lines, group).await;
+}
+
+#[tokio::test]
+async fn nor_is_it_on_the_word_of_a_replica_that_was_emptied_and_has_yet_to_copy_it() {
+    let (mut lines, group) = with_a_text_that_node_3_lacks().await;
+    lines.cluster.stop(2);
+    std::fs::remove_dir_all(&lines.cluster.configs[&2].data).unwrap();
+    lines.close(2, 1, BULK);
+    lines.open(2, 3, BULK);
+    lines.cluster.start_node(2);
+    eventually("the emptied replica votes", async || {
+        let status = lines.cluster.admin(2, "/status").await;
+        (status["shards"][0]["replica"]["votes"] == true).then_some(())
+    })
+    .await;
+    assert_not_called_unavailable(&lines, group).await;
 }

@@ -131,6 +131,11 @@ impl<M: Machine> Cluster<M> {
         self.node(id).sync_ms = sync_ms;
     }
 
+    /// Makes each job of a node's write-ahead log take at least this long.
+    pub fn set_least_job_ms(&mut self, id: NodeId, least_ms: u64) {
+        self.node(id).least_job_ms = least_ms;
+    }
+
     /// Leaves only this much space on a node's disk, or with `None` plenty.
     pub fn set_free_bytes(&mut self, id: NodeId, free_bytes: Option<u64>) {
         const PLENTY: u64 = 1 << 40;
@@ -194,6 +199,7 @@ impl<M: Machine> Cluster<M> {
             self.set_free_bytes(id, None);
             let node = self.node(id);
             (node.paused_until_ms, node.stalled_until_ms, node.sync_ms) = (0, 0, 1);
+            node.least_job_ms = 1;
             node.is_failing = false;
             node.disk.fail_after(None);
             self.start(id);

@@ -103,6 +103,8 @@ struct Node<M> {
     paused_until_ms: u64,
     stalled_until_ms: u64,
     sync_ms: u64,
+    /// The least time that a job of its log takes.
+    least_job_ms: u64,
     clock_ahead_ms: u64,
     /// Whether its disk is set to fail.
     is_failing: bool,
@@ -193,6 +195,7 @@ impl<M: Machine> Cluster<M> {
             paused_until_ms: 0,
             stalled_until_ms: 0,
             sync_ms: 1,
+            least_job_ms: 1,
             clock_ahead_ms: 1 << 30,
             is_failing: false,
             is_harmed: false,
@@ -268,7 +271,8 @@ impl<M: Machine> Cluster<M> {
         process.tasks.extend(tasks);
         if let Some(job) = job {
             self.jobs += 1;
-            process.take_job(job, now_ms + self.rng.random_range(1..=node.sync_ms));
+            let takes_ms = self.rng.random_range(1..=node.sync_ms);
+            process.take_job(job, now_ms + takes_ms.max(node.least_job_ms));
         }
         for (to, packet) in packets {
             let bytes = postcard::to_stdvec(&packet)?;

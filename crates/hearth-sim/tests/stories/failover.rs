@@ -269,6 +269,20 @@ fn a_leader_that_is_too_far_to_save_anything_gives_way_once_to_a_rival_that_is_o
 }
 
 #[test]
+fn so_it_does_to_a_rival_whose_trips_take_two_seconds() {
+    with_3_and_5(|cluster| {
+        cluster.wait(3_000);
+        slow_down(cluster, |_, _| 1_000);
+        assert_eq!(leader(cluster, B, SHARD), Some(A));
+        let far_ms = |from, to| 4_000 * u64::from(from == A || to == A);
+        slow_down_from(cluster, 1_000, far_ms, |_| {});
+        cluster.wait(90_000);
+        assert!(leader(cluster, B, SHARD).is_some_and(|id| id != A));
+        assert!(is_led_for_a_minute(cluster));
+    });
+}
+
+#[test]
 fn a_slow_leader_gives_way_only_to_those_who_can_soon_elect_another() {
     for near_ms in [25, 50, 75, 90, 100, 125, 150, 300, 800, 1_100] {
         with_3_and_5(|cluster| {

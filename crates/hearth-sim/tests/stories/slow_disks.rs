@@ -169,3 +169,102 @@ fn a_node_that_was_away_or_emptied_gains_on_others_whose_disks_are_as_slow() {
         assert_eq!(cluster.summary().snapshots >= SHARDS.into(), is_emptied);
     }
 }
+
+/// Proposes to every shard that has a leader, and gives the tokens.
+fn propose_to_all(cluster: &mut crate::Cluster) -> Vec<u64> {
+    let propose = |shard| {
+        let leader = crate::leader(cluster, B, ShardId(shard))?;
+        cluster.propose(leader, ShardId(shard), "one for each".into())
+    };
+    (0..SHARDS).filter_map(propose).collect()
+}
+
+fn are_saved(cluster: &crate::Cluster, tokens: &[u64]) -> bool {
+    (tokens.iter()).all(|it| matches!(cluster.outcome(*it), Some(Outcome::At(_))))
+}
+
+#[test]
+fn a_quick_node_waits_for_the_slow_disk_that_its_majority_needs() {
+    for (seed, job_ms) in (0..6).zip([800, 1_500, 3_000].into_iter().cycle()) {
+        let mut settings = Settings::small(3);
+        settings.shards = SHARDS;
+        settings.config = Default::default();
+        let cluster = &mut crate::Cluster::new(settings, seed);
+        cluster.set_least_job_ms(C, job_ms);
+        for _ in 0..20 {
+            propose_to_all(cluster);
+            cluster.wait(1_000);
+        }
+        cluster.kill(A);
+        // A pre-vote and a vote each wait for the job that is running, and for their own.
+        cluster.wait(1_000 + 4 * job_ms);
+        let mut tokens = Vec::new();
+        for _ in 0..10 {
+            tokens.extend(propose_to_all(cluster));
+            cluster.wait(job_ms);
+        }
+        cluster.wait(5 * job_ms);
+        assert_eq!(tokens.len(), 10 * usize::from(SHARDS), "seed {seed}");
+        assert!(are_saved(cluster, &tokens), "seed {seed}");
+    }
+}
+
+#[test]
+fn leaders_stay_and_refuse_nothing_while_every_write_of_every_log_takes_twelve_seconds() {
+    const JOB_MS: u64 = 12_000;
+    let mut settings = Settings::small(3);
+    settings.shards = SHARDS;
+    settings.config = Default::default();
+    let cluster = &mut crate::Cluster::new(settings, 1);
+    cluster.wait(5_000);
+    // They are out of step, so one is always near the start of a write.
+    for id in cluster.ids() {
+        cluster.set_least_job_ms(id, JOB_MS + 700 * u64::from(id.0));
+    }
+    let chatter = |cluster: &mut crate::Cluster| {
+        let mut tokens = Vec::new();
+        for _ in 0..12 {
+            tokens.extend(propose_to_all(cluster));
+            cluster.wait(JOB_MS);
+        }
+        tokens
+    };
+    chatter(cluster);
+    let terms = |cluster: &crate::Cluster| {
+        let status = cluster.view(B).unwrap().status();
+        Vec::from_iter(status.values().map(|it| it.term))
+    };
+    let (before, tokens) = (terms(cluster), chatter(cluster));
+    cluster.wait(5 * JOB_MS);
+    assert_eq!(terms(cluster), before);
+    assert_eq!(tokens.len(), 12 * usize::from(SHARDS));
+    assert!(are_saved(cluster, &tokens));
+}
+
+#[test]
+fn a_leader_keeps_its_log_for_a_slow_node_that_is_still_taking_in_its_snapshot() {
+    let cluster = &mut crate::cluster(3);
+    let chatter = |cluster: &mut crate::Cluster, seconds: u64| {
+        for _ in 0..seconds * 20 {
+            cluster.propose(A, crate::SHARD, vec![7; 1_000].into());
+            cluster.wait(50);
+        }
+    };
+    cluster.kill(C);
+    chatter(cluster, 10);
+    cluster.set_least_job_ms(C, 2_500);
+    cluster.start(C);
+    cluster.machine(C).unwrap().is_hung = true;
+    // The log's budget lasts for four seconds, and the snapshot takes longer to store.
+    chatter(cluster, 15);
+    cluster.set_least_job_ms(C, 1);
+    cluster.machine(C).unwrap().is_hung = false;
+    chatter(cluster, 20);
+    assert!(is_level(cluster, C));
+    assert_eq!(cluster.summary().snapshots, 1);
+}
+
+fn is_level(cluster: &crate::Cluster, id: NodeId) -> bool {
+    let view = cluster.view(id).unwrap();
+    view.is_ready() && !view.is_behind()
+}

@@ -33,7 +33,12 @@ impl RealDisk {
     fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Box<dyn File>> {
         let path = self.path.join(name);
         match options.read(true).write(true).open(&path) {
-            Ok(file) => Ok(Box::new(file)),
+            Ok(file) => {
+                // A read from memory would otherwise wait for a hung file system, to note its time. Only the owner may ask this.
+                #[cfg(target_os = "linux")]
+                rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME).ok();
+                Ok(Box::new(file))
+            }
             // Such a file is not lost, so it must not pass for missing.
             Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
                 Err(io::Error::other(format!(
@@ -173,5 +178,20 @@ mod tests {
         let mut text = [0; 4];
         assert!(file.read_cached(2, &mut text) && text == *b"text");
         assert!(!file.read_cached(3, &mut text));
+    }
+
+    #[test]
+    fn a_read_leaves_the_time_of_access_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, path) = (
+            RealDisk::new(folder.path()).unwrap(),
+            folder.path().join("0"),
+        );
+        let file = disk.create("0").unwrap();
+        file.write_at(0, b"a text").unwrap();
+        let long_ago = fs::FileTimes::new().set_accessed(UNIX_EPOCH);
+        fs::File::open(&path).unwrap().set_times(long_ago).unwrap();
+        file.read_at(0, &mut [0; 4]).unwrap();
+        assert_eq!(path.metadata().unwrap().accessed().unwrap(), UNIX_EPOCH);
     }
 }

@@ -82,6 +82,16 @@ fn uncache(path: &Path) {
     fadvise(&file, 0, None, Advice::DontNeed).unwrap();
 }
 
+/// Waits until node 3 has a text on its shelf and no longer in its journal, and gives the files.
+fn until_shelved(dev: &Dev, text: &str) -> Vec<PathBuf> {
+    let files = || dev.files_holding("node-3/data/bodies", text);
+    let is_shelved = |file: &Path| !file.to_string_lossy().contains("journal");
+    eventually("it is on the shelf alone", || {
+        !files().is_empty() && files().iter().all(|it| is_shelved(it))
+    });
+    files()
+}
+
 #[test]
 fn a_reader_who_is_behind_gets_a_retraction_from_a_node_whose_texts_hang() {
     let mut dev = fragile();
@@ -91,12 +101,7 @@ fn a_reader_who_is_behind_gets_a_retraction_from_a_node_whose_texts_hang() {
     assert_eq!(b.texts(group), ["a regret"]);
     dev.kill("home-b");
     a.post(group, "a text that stays");
-    let files = || dev.files_holding("node-3/data/bodies", "a text that stays");
-    let is_shelved = |file: &Path| !file.to_string_lossy().contains("journal");
-    eventually("it is on the shelf alone", || {
-        !files().is_empty() && files().iter().all(|it| is_shelved(it))
-    });
-    let files = files();
+    let files = until_shelved(&dev, "a text that stays");
     files.iter().for_each(|it| uncache(it));
     let mark = hang(&dev, "data/bodies");
     a.ok(&["retract", regret]);
@@ -201,4 +206,43 @@ fn a_node_whose_log_hangs_erases_the_texts_that_it_has_and_takes_no_more() {
         !ten.iter().any(|it| has(it))
     });
     dev.until_erased("node-3/data/bodies", "a regret");
+}
+
+#[test]
+fn a_node_whose_log_and_texts_hang_still_erases_attachments_after_a_revision() {
+    let mut dev = fragile();
+    let (a, _) = dev.members();
+    dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
+    let group = &a.found_with(&[]);
+    let (typo, regret) = (
+        a.post(group, "a tpyo"),
+        post_file(&dev, &a, group, "a regret"),
+    );
+    until_cached(&dev, "a regret");
+    until_shelved(&dev, "a tpyo")
+        .iter()
+        .for_each(|it| uncache(it));
+    hang(&dev, "data");
+    hang(&dev, "data/bodies");
+    a.ok(&["revise", &typo, "a typo"]);
+    a.ok(&["retract", &regret]);
+    dev.until_erased("node-3/data/bodies/parts", "a regret");
+}
+
+#[test]
+fn a_node_whose_texts_hang_lends_those_that_the_system_has_in_memory() {
+    let mut dev = fragile();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    dev.kill("node-2");
+    a.post(group, "a text that node 2 misses");
+    // Its owner could supply it too.
+    dev.kill("home-a");
+    until_shelved(&dev, "a text that node 2 misses");
+    hang(&dev, "data/bodies");
+    dev.kill("node-1");
+    dev.restart("node-2");
+    eventually("it has borrowed the text", || {
+        !(dev.files_holding("node-2/data/bodies", "a text that node 2 misses")).is_empty()
+    });
 }

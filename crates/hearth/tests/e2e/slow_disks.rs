@@ -1,11 +1,15 @@
 //! Servers whose disks take seconds over each sync.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::harness::{Dev, Fields, NODES, PATIENCE};
+use futures_util::StreamExt;
+use hearth_client::Network;
+use hearth_core::wire::ServerMessage;
+
+use crate::harness::{Dev, Fields, NODES, PATIENCE, eventually};
 
 /// Each sync takes SYNC_US while the file MARK exists.
 const SLOW_SYNCS: &str = r"
@@ -23,8 +27,8 @@ fn slow_down(dev: &mut Dev, name: &str, mark: &Path, sync_ms: u32) {
     dev.preload(name, &code, &format!("-DMARK=\"{}\"", mark.display()));
 }
 
-#[test]
-fn an_edit_gets_its_verdict_though_every_sending_takes_longer_than_a_node_first_waits() {
+/// A cluster whose nodes' syncs take two seconds once the file that it gives exists.
+fn with_slow_nodes() -> (Dev, PathBuf) {
     let mut dev = Dev::start();
     let mark = dev.dir().join("slow");
     for node in NODES {
@@ -33,6 +37,36 @@ fn an_edit_gets_its_verdict_though_every_sending_takes_longer_than_a_node_first_
         dev.restart(node);
     }
     NODES.iter().for_each(|node| dev.until_ready(node));
+    (dev, mark)
+}
+
+fn greets_as_swamped(dev: &Dev, node: &str) -> bool {
+    let address = format!("ws://{}", dev.process(node).address);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (network, address) = (Network::new(Vec::new()), address.parse().unwrap());
+        let mut socket = network.open(&address).await.unwrap();
+        let hello = ServerMessage::decode(socket.next().await.unwrap().unwrap().as_payload());
+        matches!(hello.unwrap(), Some(ServerMessage::Hello(it)) if it.swamped)
+    })
+}
+
+#[test]
+fn nodes_whose_disks_are_all_slow_tell_clients_not_to_move_to_them() {
+    let (dev, mark) = with_slow_nodes();
+    let (a, _) = dev.members();
+    let group = &a.found_with(&[]);
+    std::fs::write(&mark, "").unwrap();
+    eventually("it greets as swamped", || {
+        a.queue(&["post", group, "general", "slowly"]);
+        greets_as_swamped(&dev, "node-1")
+    });
+    std::fs::remove_file(mark).unwrap();
+    eventually("that ends", || !greets_as_swamped(&dev, "node-1"));
+}
+
+#[test]
+fn an_edit_gets_its_verdict_though_every_sending_takes_longer_than_a_node_first_waits() {
+    let (dev, mark) = with_slow_nodes();
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
     std::fs::write(mark, "").unwrap();

@@ -336,6 +336,7 @@ impl Replica {
 
     pub(super) fn beat_agreement(&mut self, host: &mut Host) {
         let has_results = self.has_results();
+        let exchange_ms = (self.agreement.waiting).map_or(0, |_| self.exchange_ms(host));
         let (agreement, now_ms) = (&mut self.agreement, host.now_ms);
         let agreed = agreement.tally.agreed;
         self.must_save |= self.saved_agreed < agreed;
@@ -343,7 +344,7 @@ impl Replica {
         let waits = has_results && agreement.tally.reached() > agreed;
         agreement.waiting = waits.then(|| since.unwrap_or((agreed, now_ms)));
         let waited_ms = (agreement.waiting).map_or(0, |(_, ms)| now_ms - ms);
-        let late_ms = waited_ms.saturating_sub(host.writer.exchange_ms());
+        let late_ms = waited_ms.saturating_sub(exchange_ms);
         agreement.is_stuck = late_ms >= STUCK_MS;
         let is_disputed = agreement.is_stuck && agreement.tally.is_disputed();
         if is_disputed && !agreement.is_disputed {

@@ -321,7 +321,7 @@ impl Replica {
         (self.custody, self.caught_up) = (custody, false);
         self.abandon_proposals(host, 0);
         self.abandon_reads(host);
-        self.end_exports(host, |_, _| true);
+        self.end_exports(host, |_| true);
         self.feed.on_applied(host, u64::MAX);
     }
 

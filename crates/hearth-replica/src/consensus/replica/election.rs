@@ -6,6 +6,7 @@
 //!
 //! Over slow lines each wait also lasts some round trips, or candidates would give up before their
 //! votes came back. Those are measured while it lasts, so a line that is mended costs no more time.
+//! A vote is synced before it is sent, so a candidate also waits for the disks of its majority.
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -85,7 +86,7 @@ impl Replica {
     pub(super) fn await_election(&mut self, host: &mut Host) {
         if self.leader().is_none() {
             let wait_ms = TERM_MS * (1 + self.election.terms.min(16) / 2)
-                + (3 * host.writer.took_ms.min(SILENCE_MS)).max(host.writer.exchange_ms());
+                + (3 * host.writer.took_ms.min(SILENCE_MS)).max(self.exchange_ms(host));
             self.election.terms += 1;
             let extra_ms = host.rng.random_range(0..wait_ms);
             // The votes take one trip. After a split vote, the next candidates must be half a trip apart.
@@ -132,7 +133,8 @@ impl Replica {
             let nodes = self.members.placement.nodes.iter();
             let before = nodes.take_while(|node| **node != host.node);
             let turn = before.filter(|node| Some(**node) != gone).count() as u64;
-            self.campaign_in(host, FIRST_TURN_MS + turn * TURN_MS, 100 * turn);
+            let wait_ms = FIRST_TURN_MS + turn * TURN_MS + self.disk_wait_ms(host);
+            self.campaign_in(host, wait_ms, 100 * turn);
         }
     }
 
@@ -147,14 +149,33 @@ impl Replica {
         request_wake(host, host.now_ms + wait_ms);
     }
 
-    /// The round trip within which this replica hears from a majority, if one is present.
-    pub(super) fn majority_trip_ms(&self, host: &Host) -> Option<u64> {
-        let took_ms = |id: ReplicaId| host.trip_ms(id.node());
+    /// The least time that is enough for a majority, if one has any.
+    fn majority_ms(&self, takes_ms: impl Fn(NodeId) -> Option<u64>) -> Option<u64> {
+        let took_ms = |id: ReplicaId| takes_ms(id.node());
         let is_enough = |limit_ms: &u64| {
             (self.members).has_majority(|id| took_ms(id).is_some_and(|ms| ms <= *limit_ms))
         };
-        let trips_ms = self.members.all_voters().filter_map(took_ms);
-        trips_ms.filter(is_enough).min()
+        let times_ms = self.members.all_voters().filter_map(took_ms);
+        times_ms.filter(is_enough).min()
+    }
+
+    /// The round trip within which this replica hears from a majority, if one is present.
+    pub(super) fn majority_trip_ms(&self, host: &Host) -> Option<u64> {
+        self.majority_ms(|node| host.trip_ms(node))
+    }
+
+    /// How long a question and its answer wait for this node's disk, or for the slowest that a majority needs.
+    pub(super) fn exchange_ms(&self, host: &Host) -> u64 {
+        let majority_ms = self.majority_ms(|node| host.exchange_ms(node));
+        majority_ms.unwrap_or(0).max(host.writer.exchange_ms())
+    }
+
+    /// How long this node lets a voter go first whose disk is over twice as quick. Their votes would
+    /// otherwise cross while this one's is being synced.
+    fn disk_wait_ms(&self, host: &Host) -> u64 {
+        let all_ms = (self.members.all_voters()).filter_map(|id| host.exchange_ms(id.node()));
+        let (own_ms, least_ms) = (host.writer.exchange_ms(), all_ms.min().unwrap_or(0));
+        own_ms.saturating_sub(2 * least_ms + BEAT_MS)
     }
 
     /// How much longer the lines make the present wait.

@@ -11,7 +11,7 @@ use crate::consensus::{Mark, Task};
 
 /// A snapshot that nobody asks after is dropped after this long.
 const IDLE_MS: u64 = 30_000;
-/// One whose last chunk was sent is kept this long, in case that is lost.
+/// One whose last chunk was sent is kept at least this long, in case that is lost.
 const LINGER_MS: u64 = 3_000;
 
 pub(super) struct Export {
@@ -23,18 +23,43 @@ pub(super) struct Export {
     number: u64,
     /// The newest chunk that the machine gave.
     chunk: Option<Chunk>,
+    /// When the fetcher last asked, or gained.
     asked_ms: u64,
-}
-
-impl Export {
-    pub(super) fn is_abandoned(&self, (peer, host): (NodeId, &Host)) -> bool {
-        let is_sent = self.chunk.as_ref().is_some_and(|chunk| chunk.last);
-        let limit_ms = if is_sent { LINGER_MS } else { IDLE_MS };
-        host.now_ms - self.asked_ms >= limit_ms || !host.is_present(peer)
-    }
+    /// The commit index as of when the fetcher was first seen to have the snapshot.
+    goal: Option<u64>,
+    /// How far the fetcher had the log at the last heartbeat.
+    matched: Option<u64>,
 }
 
 impl Replica {
+    /// Ends the exports that nobody needs. The log is not compacted while there is one, so a leader keeps each until
+    /// its follower has had the items that came meanwhile. A slow follower would otherwise need another snapshot.
+    pub(super) fn beat_exports(&mut self, host: &mut Host) {
+        let mut ended = Vec::new();
+        for peer in Vec::from_iter(self.exports.keys().copied()) {
+            let (matched, committed) = (self.matched_on(peer), self.raft.raft_log.committed);
+            let Some(export) = self.exports.get_mut(&peer) else {
+                continue;
+            };
+            let sent = export.chunk.as_ref().filter(|chunk| chunk.last);
+            if sent.is_some_and(|it| matched >= Some(it.position.index)) {
+                export.goal.get_or_insert(committed);
+            }
+            let is_level = matched.is_none_or(|it| export.goal.is_some_and(|goal| it >= goal));
+            if std::mem::replace(&mut export.matched, matched) < matched && !is_level {
+                export.asked_ms = host.now_ms;
+            }
+            let limit_ms = match sent.is_some() && is_level {
+                true => LINGER_MS,
+                false => IDLE_MS + host.exchange_ms(peer).unwrap_or(0),
+            };
+            if host.now_ms - export.asked_ms >= limit_ms || !host.is_present(peer) {
+                ended.push(peer);
+            }
+        }
+        self.end_exports(host, |peer| ended.contains(&peer));
+    }
+
     pub(super) fn on_fetch(
         &mut self,
         host: &mut Host,
@@ -69,7 +94,7 @@ impl Replica {
     }
 
     fn start_export(&mut self, host: &mut Host, to: NodeId, transfer: u64, vote: Option<Mark>) {
-        self.end_exports(host, |_, (peer, _)| peer == to);
+        self.end_exports(host, |peer| peer == to);
         // A snapshot with bad blocks must not take the place of a copy that has them whole.
         let is_harmless = |it| it == Ailment::Flawed && self.lacking.contains(&to);
         if !self.ailment().is_none_or(is_harmless) || !self.may_export(host, to, vote) {
@@ -94,6 +119,8 @@ impl Replica {
             number: 0,
             chunk: None,
             asked_ms: host.now_ms,
+            goal: None,
+            matched: None,
         };
         self.exports.insert(to, state);
         host.output
@@ -115,7 +142,7 @@ impl Replica {
         let (transfer, number) = (state.transfer, state.number);
         let known = state.chunk.as_ref().map(|chunk| chunk.position.clone());
         let Some(position) = known.or_else(|| self.position_of_flush(index)) else {
-            self.end_exports(host, |_, (peer, _)| peer == to);
+            self.end_exports(host, |peer| peer == to);
             return host.send(to, self.shard, Body::NoChunk(transfer));
         };
         let chunk = Chunk {
@@ -146,16 +173,12 @@ impl Replica {
         for (peer, export) in &self.exports {
             host.send(*peer, self.shard, Body::NoChunk(export.transfer));
         }
-        self.end_exports(host, |_, _| true);
+        self.end_exports(host, |_| true);
     }
 
-    pub(super) fn end_exports(
-        &mut self,
-        host: &mut Host,
-        ends: impl Fn(&Export, (NodeId, &Host)) -> bool,
-    ) {
+    pub(super) fn end_exports(&mut self, host: &mut Host, ends: impl Fn(NodeId) -> bool) {
         self.exports.retain(|peer, state| {
-            let ends = ends(state, (*peer, host));
+            let ends = ends(*peer);
             if ends {
                 let task = Task::EndExport {
                     export: state.export,

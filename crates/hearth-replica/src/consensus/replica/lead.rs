@@ -146,6 +146,12 @@ impl Replica {
             .map_or(0, |progress| progress.matched)
     }
 
+    /// How far the member on `node` has this leader's log.
+    pub(super) fn matched_on(&self, node: NodeId) -> Option<u64> {
+        let id = self.member_on(node).filter(|_| self.is_leading())?;
+        Some(self.matched(id))
+    }
+
     /// The followers that could take items now.
     fn live_followers(&self, host: &Host) -> impl Iterator<Item = (ReplicaId, &Progress)> {
         let all = self
@@ -573,7 +579,8 @@ impl Replica {
             }
             host.spare_returns -= 1;
         }
-        lead.hand_over_ms = host.now_ms + HAND_OVER_MS + host.writer.exchange_ms();
+        let exchange_ms = host.exchange_ms(successor.node()).unwrap_or(0);
+        lead.hand_over_ms = host.now_ms + HAND_OVER_MS + exchange_ms.max(host.writer.exchange_ms());
         self.step_locally(MessageType::MsgTransferLeader, successor.0);
     }
 }

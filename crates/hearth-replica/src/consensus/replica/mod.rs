@@ -236,7 +236,7 @@ impl Replica {
     pub(super) fn remove(mut self, host: &mut Host) {
         self.abandon_proposals(host, 0);
         self.abandon_reads(host);
-        self.end_exports(host, |_, _| true);
+        self.end_exports(host, |_| true);
         self.feed.skip_to(host, u64::MAX, u64::MAX);
         Self::erase(host, self.shard);
     }
@@ -386,7 +386,7 @@ impl Replica {
         self.beat_reads(host);
         self.beat_fetch(host);
         self.beat_yielding(host);
-        self.end_exports(host, export::Export::is_abandoned);
+        self.beat_exports(host);
         self.beat_survey(host);
         self.settle(host);
     }

@@ -27,6 +27,8 @@ use crate::consensus::{Refusal, Task, Token};
 const READ_MS: u64 = 2_000;
 /// And after this many slow round trips more: a follower's to the leader, the leader's own, and one that it waits for.
 const READ_TRIPS: u64 = 3;
+/// A read that a majority has confirmed waits this long for what was committed before it to be applied.
+const APPLYING_MS: u64 = 20_000;
 /// The most reads that wait on one shard.
 const MAX_READS: usize = 1 << 16;
 /// The most rounds that a leader has under way. Further requests share the next.
@@ -222,7 +224,14 @@ impl Replica {
         }
         let trip_ms = self.leader().and_then(|leader| host.trip_ms(leader));
         let limit_ms = READ_MS + READ_TRIPS * delay_ms(trip_ms.unwrap_or(0));
-        while let Some(batch) = self.reads.pop_if(|b| host.now_ms - b.since_ms >= limit_ms) {
+        let is_applying = !self.agreement.is_stuck && !host.is_disk_full();
+        let effective_index = self.effective_index();
+        let is_over = |batch: &mut Batch| {
+            let is_coming = is_applying && batch.index.is_some_and(|at| at <= effective_index);
+            host.now_ms - batch.since_ms >= limit_ms.max(u64::from(is_coming) * APPLYING_MS)
+        };
+        let over = Vec::from_iter(std::iter::from_fn(|| self.reads.pop_if(is_over)));
+        for batch in over {
             let refusal = batch.index.map_or(Refusal::NoMajority, |_| Refusal::Busy);
             for token in batch.tokens {
                 host.refuse(token, refusal);

@@ -1,6 +1,7 @@
 //! The command `hearth relay`.
 
 use std::io::{Write, stdout};
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -142,7 +143,9 @@ fn run(drain: Duration, config: RelayConfig) -> Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         tracing::info!(key = %config.credentials.key(), "using credentials");
-        let relay = Relay::start(config)?;
+        // Its threads end with the process. Connections take timers from one runtime to another, and
+        // polling one whose runtime has been shut down would abort.
+        let relay = ManuallyDrop::new(Relay::start(config)?);
         let address = relay.address();
         // Output that is full, closed or unread must not stop the relay.
         std::thread::spawn(move || writeln!(stdout(), "ready: relaying on {address}"));

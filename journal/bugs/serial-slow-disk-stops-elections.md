@@ -1,0 +1,13 @@
+# A disk that made one sync at a time stopped elections
+
+- **Found by:** a model that measured [rounds of checkpoints](../rounds-of-checkpoints.md).
+- **How it showed:** One node's syncs took 100 ms and waited for each other. When another node died, its shards got no new leaders, and a retraction was not saved in 90 s.
+- **Cause:** We logged every sync with its file and its wait. Every 30 seconds all 64 shards stored their marks together, each on a thread of its own and with three syncs or more.
+  A sync of the log then waited up to 5 s, against 0.4 s before the first such round. A candidate with a quick disk allowed only for its own, so it began a new term before the slow voter's answer came.
+  A quick leader likewise took the slow follower's late results for a fault, and refused proposals.
+- **Fix:** Shards take turns to store their marks, and rest for as long as each took. Each packet says how slow its sender's disk is. Elections and the wait for results allow for the slowest disk that a majority needs,
+  and a hand-over for the successor's. A node whose disk is far slower than a voter's lets that one stand first.
+- **Tests:** `a_quick_node_waits_for_the_slow_disk_that_its_majority_needs` in the simulator, and the kept story `shards-take-turns-to-store-marks`.
+- **Measured:** In the story that first showed it, the retraction was saved in 4 s, in one run of a debug build on a crowded machine.
+- **Cost:** A byte or two in each packet. Sound disks add what they did to an election, which is four of their writes. On a slow disk the marks are stored more rarely, so a start sweeps more entries again.
+- **Left:** A node that is filling its caches stores each shard's marks as soon as that is filled, with no turns, since it is not ready until then.
