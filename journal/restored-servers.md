@@ -26,6 +26,8 @@ Nothing was measured, and all but one lost on paper.
 
 ## What is left
 
+[A later page](whom-the-root-key-confirms.md) deals with the first two.
+
 - A group that is public, and in which the member has no role, does not say whether it lost entries. If a member has only such groups, a device whose revocation both restores lost can still sync their records.
 - A restored server whose own key's revocation was lost vouches for itself if it has the root key.
 - A restored server does not know the `once` of a write that was made after the backup, so repeating that posts twice.

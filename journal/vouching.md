@@ -44,6 +44,8 @@ Working it out also showed that a stolen device could leave an open group and jo
 
 ## What is left
 
+[A later page](whom-the-root-key-confirms.md) has closed most of the gaps that this section lists.
+
 Take two pasts. In one, a member's laptop revoked their stolen phone, the host lost that, and the laptop is away. In the other nothing was stolen, and the laptop is away too.
 The host, the phone and every server that can be asked hold the same bytes in both. So each request of the phone's gets one answer in both, until the root key speaks. No rule can avoid that choice, and this is how each was made.
 

@@ -96,6 +96,10 @@ class Home:
             return bool(await self.ask("list-residents"))
         return False
 
+    def was_away_at_a_loss(self) -> bool:
+        """If so, it may have missed a revocation, and vouches for no other device unasked."""
+        return "was away when the host lost data" in self.process.log_file.read_text()
+
     def note_online(self) -> None:
         if self.online:
             self.record.online.append(Online(time(), self.record.era, self.name))

@@ -443,7 +443,7 @@ class Story:
             asking = [it for it in views if "group confirm" in str(views[it].get("error"))]
             held = (it for it in ending.outboxes.get(home.name, []) if it.reason == "unvouched")
             asking += [self.record.edits[it.edit].group for it in held]
-            if asking and (old.revoked or not old.online):
+            if asking and (old.revoked or not old.online or old.was_away_at_a_loss()):
                 log.info("%s is given the phrase", home.name)
                 del self._phrases[home]
                 with suppress(Refused):  # The next views show what came of it.

@@ -196,6 +196,7 @@ impl HomeArgs {
             ended = tokio::spawn(app.returner.clone().keep_asking_again()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_heeding_summons()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_witnessing()) => ended?,
+            ended = tokio::spawn(app.returner.clone().keep_vigil()) => ended?,
             ended = tokio::spawn(app.driver.clone().keep_checking_devices()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_returning()) => ended?,
             ended = tokio::spawn(app.returner.clone().keep_reviewing_waits()) => ended?,

@@ -93,11 +93,12 @@ impl Voucher {
 }
 
 impl Action {
-    /// Whether its author gains by keeping it back after a loss, so that a witness may pick it from any run.
+    /// Whether its author, or a thief of theirs, gains if it stays lost, so that a witness may pick it from any run.
     pub fn is_witnessed_alone(&self) -> bool {
         matches!(
             self,
             Self::HandOver { .. }
+                | Self::RevokeKey { .. }
                 | Self::Join {
                     invitation: Some(_)
                 }
@@ -254,7 +255,7 @@ impl Grounds {
             || !places.last().is_some_and(is_within)
         {
             return Err(Invalid::Shape(
-                "a witness names one hand-over or join, or in order some edits of a run of retractions",
+                "a witness names one hand-over, revocation or join, or in order some edits of a run of retractions",
             ));
         }
         let most = places.len().min(Self::WITNESSED_ATTESTATIONS);

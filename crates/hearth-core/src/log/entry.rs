@@ -275,6 +275,7 @@ impl Effect {
             self,
             Self::Retract { .. }
                 | Self::Owner { .. }
+                | Self::RevokeKey { .. }
                 | Self::Standing {
                     invite: Some(_),
                     ..

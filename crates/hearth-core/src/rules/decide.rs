@@ -131,7 +131,9 @@ impl<L: Ledger> Case<'_, L> {
             Action::Retract { post } => return self.retract(post),
             Action::Abandon { edit } => return self.abandon(edit),
             Action::RevokeKey { key, .. } => return self.revoke_key(key),
-            Action::Report { epoch, ref devices } => return self.report(epoch, devices),
+            Action::Report { epoch, ref devices } => {
+                return self.report(self.signer.key, epoch, devices);
+            }
             Action::Vouch {
                 epoch, ref devices, ..
             } => return self.vouch(epoch, devices),

@@ -41,9 +41,21 @@ pub struct Attestations {
     /// The asker's devices that are vouched for, if the group is private and the others may not read it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vouched: Option<Vec<PublicKey>>,
+    /// The asker's devices, if the group may have lost the revocation of any, whether or not it keeps anything from them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub devices: Option<OwnDevices>,
     /// The reason that was given for the asker's ban or removal, or else for their latest timeout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
+}
+
+/// What a group that has had a loss knows of a member's devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnDevices {
+    /// Those that it trusts.
+    pub trusted: Vec<PublicKey>,
+    /// Some of the others that have signed its entries, and are not known to be revoked.
+    pub used: Vec<PublicKey>,
 }
 
 /// What stands between a group and a wider audience.

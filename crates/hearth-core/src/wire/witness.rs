@@ -1,4 +1,4 @@
-//! What a member's server keeps of others' retractions and hand-overs, to bring them back after a loss.
+//! What a member's server keeps of others' retractions, hand-overs and revocations, to bring them back after a loss.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,7 @@ pub struct Witnessed {
 pub struct WitnessedRun {
     /// The encoded run.
     pub run: Blob,
-    /// The entries that its retractions or hand-overs have made.
+    /// The entries that its retractions, hand-overs or revocations have made.
     pub seqs: Vec<Seq>,
     /// The proof of those.
     pub attestations: Vec<Signed<Attestation>>,
@@ -51,12 +51,12 @@ pub struct WitnessedEdit {
     pub place: u8,
     /// Its id.
     pub id: EditId,
-    /// What it retracts. A hand-over has none.
+    /// What it retracts. A hand-over or revocation has none.
     pub post: Option<EditId>,
 }
 
 impl WitnessedEdit {
-    /// A run's edits if all are retractions, and otherwise its hand-overs, if it has any. Any other edit may
+    /// A run's edits if all are retractions, and otherwise its hand-overs and revocations, if it has any. Any other edit may
     /// have been rejected, and a carrier's copy could be saved.
     pub fn all_in(run: &Blob) -> Option<Vec<Self>> {
         let edits = Run::open(run).ok()?.edits;
@@ -70,7 +70,11 @@ impl WitnessedEdit {
                         post: Some(post),
                     });
                 }
-                matches!(edit.action, Action::HandOver { .. }).then_some(Self {
+                matches!(
+                    edit.action,
+                    Action::HandOver { .. } | Action::RevokeKey { .. }
+                )
+                .then_some(Self {
                     place,
                     id,
                     post: None,

@@ -57,7 +57,7 @@ fn no_device_vouches_for_itself() {
 }
 
 #[test]
-fn a_new_join_needs_no_vouching_and_a_returning_one_does() {
+fn a_new_join_trusts_only_the_device_that_signed_it_and_a_returning_one_none() {
     let mut host = Host::new();
     let mut lost = host.keep("dan", JOIN);
     host.restore();
@@ -65,7 +65,7 @@ fn a_new_join_needs_no_vouching_and_a_returning_one_does() {
     host.keep("eve", JOIN);
     assert_eq!(
         (host.trusted("dan"), host.trusted("eve")),
-        (Some(vec![]), None)
+        (Some(vec![]), Some(vec![public("eve")]))
     );
 }
 
@@ -86,4 +86,23 @@ fn a_loss_that_earlier_rules_saw_through_doubts_no_device() {
         host.keep("ann", host.post());
         assert_eq!(AllTrusted.get(&mut host.ledger), Ok(since));
     }
+}
+
+#[test]
+fn a_word_that_the_group_has_is_the_root_keys_report_if_a_device_that_it_names_brings_it() {
+    let mut host = Host::new();
+    host.restore_sealed();
+    let word = || Action::vouch(&key("mod"), 2, vec![public("mod/browser")]);
+    let awaits_root = |host: &Host| host.seal().unwrap().awaits_root_of(&did("mod"));
+    host.keep("mod/browser", word());
+    host.attempt("mod/stolen", word());
+    assert!(awaits_root(&host));
+
+    host.keep("mod/browser", word());
+    let browser = page::Awaited {
+        did: did("mod"),
+        key: Some(public("mod/browser")),
+    };
+    assert!(!awaits_root(&host) && host.seal().unwrap().awaited.contains(&browser));
+    host.audit();
 }

@@ -88,7 +88,7 @@ fn explain(wait: Wait) -> (&'static str, &'static str) {
         ),
         Wait::Sealed => (
             "sealed",
-            "The host lost data, so the group is sealed until its moderators are back; it is sent again by itself. A moderator whose server was restored from a backup must repeat their bans since then, and run `hearth group confirm`.",
+            "The host lost data, so the group is sealed until its moderators are back; it is sent again by itself. A moderator who has only a browser must sign in again with their recovery phrase. One whose server was restored from a backup must repeat their bans since then, and run `hearth group confirm`.",
         ),
         Wait::Unvouched => (
             "unvouched",

@@ -69,6 +69,9 @@ impl Link {
         } else if was_provisional {
             self.notes.push(Note::Host(self.host.clone()));
         }
+        // A greeting comes before its connection is counted.
+        let connection = self.connections + u64::from(self.offline.is_some());
+        self.vigil.hear(connection, hearth_client::now_ms());
     }
 
     /// A peer has shown a view of this epoch, under the newest key that is known.
@@ -119,6 +122,12 @@ impl Link {
         self.client().set_epoch(epoch);
         if std::mem::replace(&mut self.host.epoch, epoch).is_some() {
             tracing::warn!("the host has started a new epoch; saved edits are sent again");
+            if !self.vigil.look(hearth_client::now_ms()) {
+                tracing::warn!(
+                    "this server was away when the host lost data, so it confirms no other device unasked"
+                );
+                self.host.slept_through_loss = true;
+            }
             let seats = self
                 .groups
                 .values_mut()

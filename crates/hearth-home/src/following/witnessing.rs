@@ -15,12 +15,16 @@ const UNFETCHED: usize = 10_000;
 const SPREAD_MS: u64 = 10;
 
 impl Link {
-    /// Notes the retractions and hand-overs among `entries`, if this server is to witness them.
+    /// Notes the retractions, hand-overs and revocations among `entries`, if this server is to witness them.
     pub(crate) fn witness(&mut self, group: GroupId, entries: &[Applied]) -> Option<()> {
         // A resident's own counts too, since another device may have made it, or they may be removed.
         let wanted = entries.iter().map(|it| &it.entry);
-        let is_wanted =
-            |it: &&Entry| matches!(it.effect, Effect::Retract { .. } | Effect::Owner { .. });
+        let is_wanted = |it: &&Entry| {
+            matches!(
+                it.effect,
+                Effect::Retract { .. } | Effect::Owner { .. } | Effect::RevokeKey { .. }
+            )
+        };
         let seqs = Vec::from_iter(wanted.filter(is_wanted).map(|it| it.seq));
         seqs.first()?;
         let active = self.connection.peek().view(group)?.core()?.active;

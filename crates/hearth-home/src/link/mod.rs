@@ -13,6 +13,7 @@ mod notes;
 mod returns;
 mod unindexed;
 mod upkeep;
+mod vigil;
 pub(crate) mod waits;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -39,6 +40,7 @@ pub(crate) use self::notes::Note;
 pub(crate) use self::returns::Returns;
 pub(crate) use self::unindexed::Unindexed;
 pub(crate) use self::upkeep::Wanted;
+pub(crate) use self::vigil::Vigil;
 use self::waits::Waits;
 use crate::Error;
 use crate::clock::now_us;
@@ -100,6 +102,7 @@ pub(crate) struct Link {
     pub(crate) textless: BTreeSet<(Did, EditId)>,
     pub(crate) guarding: Guarding,
     pub(crate) returns: Returns,
+    pub(crate) vigil: Vigil,
     pub(crate) waits: Waits,
     /// The groups whose members' standings are being asked for, and who is to be next. `None` is all.
     pub(crate) inquiries: HashMap<GroupId, HashSet<Option<Did>>>,
@@ -162,6 +165,7 @@ impl Link {
             textless: Default::default(),
             guarding: Default::default(),
             returns: Returns::default(),
+            vigil: Vigil::default(),
             waits: Waits::default(),
             inquiries: HashMap::new(),
             sweeps: Sweeps::default(),

@@ -24,6 +24,8 @@ pub(crate) struct Returns {
     pub(crate) carried: Carried,
     /// The members for whose device this server has looked for the root key's word in this epoch, and has none.
     pub(crate) wordless: HashSet<Did>,
+    /// The pairs whose report waits for the member's word that they have repeated the bans which a backup lacks.
+    pub(crate) unconfirmed: HashSet<Pair>,
 }
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use crate::store::retractions::Signer;
 use crate::store::{members, restored};
 use futures_util::{StreamExt, stream};
 use hearth_core::format::run::grant_claim;
-use hearth_core::wire::call::{GetAttestations, GetMembers, ListGroups};
+use hearth_core::wire::call::{Attestations, GetAttestations, GetMembers, ListGroups};
 use hearth_core::wire::{Problem, ProblemCode};
 use hearth_core::{Device, Did, GroupId, PublicKey, Seq, Signature, Standing};
 
@@ -148,7 +148,8 @@ impl Members {
         let groups = self.link.lock().memberships(&did);
         let is_active = |it: &Membership| it.standing == Some(Standing::Active);
         let trusts = async |it: Membership| match self.vouched_in(&member.device, it.group).await {
-            Ok(vouched) => vouched.is_none_or(|keys| keys.contains(&key)),
+            Ok(found) => (found.vouched.or(found.devices.map(|it| it.trusted)))
+                .is_none_or(|keys| keys.contains(&key)),
             Err(problem) => problem.error == ProblemCode::NotFound && !is_active(&it),
         };
         let is_trusted = groups.iter().any(is_active)
@@ -163,12 +164,12 @@ impl Members {
         Ok(!is_trusted)
     }
 
-    /// The asker's devices that a group trusts, if a loss has made it refuse their others.
+    /// A group's confirmed word on which of the asker's devices it trusts.
     pub(crate) async fn vouched_in(
         &self,
         asker: &Device,
         group: GroupId,
-    ) -> Result<Option<Vec<PublicKey>>, Problem> {
+    ) -> Result<Attestations, Problem> {
         let question = GetAttestations {
             group,
             ids: Vec::new(),
@@ -176,7 +177,7 @@ impl Members {
         };
         match self.link.call(asker, question).await? {
             found if found.stale => Err(ProblemCode::Unavailable.because("it is not confirmed")),
-            found => Ok(found.vouched),
+            found => Ok(found),
         }
     }
 

@@ -27,19 +27,24 @@ impl Members {
             return Ok(());
         };
         let mut devices = keys.to_vec();
-        let kept = self.db.read(move |db| settings::vouch(db, did)).await?;
-        if let Some(Action::Vouch {
-            epoch: of,
-            devices: earlier,
-            ..
-        }) = kept
-            && of == epoch
-        {
-            devices.extend(earlier.into_iter().filter(|it| !keys.contains(it)));
-        }
+        let earlier = self.vouched_for(did, epoch).await?;
+        devices.extend(earlier.into_iter().filter(|it| !keys.contains(it)));
         devices.truncate(limits::REPORTED_DEVICES);
         self.keep_vouch(did, Action::vouch(root, epoch, devices))
             .await
+    }
+
+    /// The devices in the word that is kept, if that is for `epoch`.
+    pub(crate) async fn vouched_for(&self, did: Did, epoch: u32) -> Result<Vec<PublicKey>, Error> {
+        let kept = self.db.read(move |db| settings::vouch(db, did)).await?;
+        if let Some(Action::Vouch {
+            epoch: of, devices, ..
+        }) = kept
+            && of == epoch
+        {
+            return Ok(devices);
+        }
+        Ok(Vec::new())
     }
 
     /// Keeps a word that the member's root key has signed, and plans to tell their groups.
@@ -48,12 +53,17 @@ impl Members {
             .db
             .write(move |db| settings::set_vouch(db, did, &vouch)))
         .await?;
+        self.tell_groups_again(did);
+        Ok(())
+    }
+
+    /// Plans a round in each of a member's groups, since there may be more to tell them after a loss.
+    pub(crate) fn tell_groups_again(&self, did: Did) {
         let mut link = self.link.lock();
         for it in link.memberships(&did) {
             link.returns.hurry((it.group, did));
         }
         self.link.changed.notify_waiters();
-        Ok(())
     }
 
     /// Waits a while for a new server to hear of its host's epoch.

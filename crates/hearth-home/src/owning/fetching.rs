@@ -62,6 +62,12 @@ impl Owning {
             // Someone who has gone from a private group is refused, and so learns where they stand.
             self.views.visit(member, group, CONFIRM_PATIENCE).await.ok();
         }
+        // After a loss, a private group gives them only to a device that it trusts.
+        let (around, epoch) = {
+            let link = self.link.lock();
+            (link.group_around(group), link.host.epoch)
+        };
+        (self.writes.returner.send_vouch((around, owner), epoch)).await?;
         let current = list
             .posts
             .iter()

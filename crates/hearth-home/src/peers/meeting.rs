@@ -229,6 +229,7 @@ impl Resident {
                     .writes
                     .owe_offers(move |db| unmet::meet(db, peer));
                 met.await.map_err(io::Error::from)?;
+                self.peers.members.tell_groups_again(did);
             }
         }
         let ear = session.line().ear();

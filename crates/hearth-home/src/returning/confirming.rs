@@ -7,7 +7,7 @@ use super::Pair;
 use super::Returner;
 use crate::Error;
 use crate::link::Link;
-use crate::store::edits;
+use crate::store::{edits, settings};
 
 impl Link {
     /// Whether the view shows that the seal has had the report by a member's root key.
@@ -21,21 +21,29 @@ impl Link {
 }
 
 impl Returner {
-    /// Reports with the member's root key, if that is here. The report names this device, so the seal
-    /// goes on waiting for it.
+    /// Reports with the member's root key, or with the word that it has left here. The report names this device, so the
+    /// seal goes on waiting for it.
     pub(super) async fn report_by_root(
         &self,
         pair: Pair,
         epoch: Option<u32>,
         report: Action,
     ) -> Result<bool, Error> {
-        let Some(seed) = self.keys.load(pair.1.root_key()?)? else {
-            return Ok(true);
+        let (author, root) = (pair.1, self.keys.load(pair.1.root_key()?)?);
+        let is_wordless = self.link.lock_in(epoch)?.returns.wordless.contains(&author);
+        let reports = match root {
+            _ if self.link.lock_in(epoch)?.is_confirmed(pair) => Vec::new(),
+            Some(_) => vec![report],
+            None if is_wordless => Vec::new(),
+            // The first may be news to the group, and is then no report.
+            None => {
+                let word = self.db.read(move |db| settings::vouch(db, author)).await?;
+                Vec::from_iter(word.iter().chain(&word).cloned())
+            }
         };
-        let is_due = !self.link.lock_in(epoch)?.is_confirmed(pair);
-        let reports = Vec::from_iter(is_due.then_some((report, Vec::new())));
-        self.tell_as(Some(&Device::root(seed.key())), pair, epoch, reports)
-            .await
+        let reports = reports.into_iter().map(|it| (it, Vec::new())).collect();
+        let root = root.map(|it| Device::root(it.key()));
+        self.tell_as(root.as_ref(), pair, epoch, reports).await
     }
 
     /// The member's edits that wait only for the reports of others. They must be in force before the seal goes.

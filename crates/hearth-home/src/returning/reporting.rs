@@ -244,6 +244,8 @@ impl Returner {
             }
             // The root key's report lets the member read and ban, and leaves the seal waiting for this device.
             if may_lack_closings {
+                self.link.lock_in(epoch)?.returns.unconfirmed.insert(pair);
+                self.link.changed.notify_waiters();
                 tracing::warn!(
                     "{group} is sealed, and this server was restored from a backup; {author} must repeat their \
                      bans since then, and run `hearth group confirm {group}`"

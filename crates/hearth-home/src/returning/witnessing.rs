@@ -6,7 +6,8 @@
 //! would from its author, so also if the device has been revoked since. An attestation counts only until its
 //! key is replaced, so a witness has its runs attested again under each new key.
 //!
-//! A hand-over is witnessed in the same way, since its author gains by keeping it back.
+//! A hand-over is witnessed in the same way, since its author gains by keeping it back. So is the revocation of a device,
+//! which a thief can use until it is back.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;

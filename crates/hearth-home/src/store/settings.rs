@@ -35,6 +35,9 @@ pub(crate) struct Host {
     /// Set while only a peer has shown that epoch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) provisional: Option<Provisional>,
+    /// Whether they have ever lost data while this server was off or asleep.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) slept_through_loss: bool,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
     /// What their greetings are checked against.

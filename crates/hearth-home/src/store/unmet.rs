@@ -14,7 +14,7 @@
 use std::time::UNIX_EPOCH;
 
 use hearth_client::peer::Peer;
-use hearth_core::{Did, EditId, GroupId, PostUri};
+use hearth_core::{Did, EditId, GroupId, PostUri, PublicKey};
 use rusqlite::Connection;
 
 use super::{execute, returning, rows};
@@ -84,6 +84,12 @@ pub(super) fn reopen(db: &Connection) -> Result<(), Error> {
 pub(crate) fn has(db: &Connection, Peer { did, key }: Peer) -> Result<bool, Error> {
     let sql = "SELECT 1 FROM devices WHERE key = ? AND member = ? AND unmet";
     Ok(db.prepare_cached(sql)?.exists((key.0, did.as_str()))?)
+}
+
+/// A member's devices that are waited for.
+pub(crate) fn devices(db: &Connection, member: &Did) -> Result<Vec<PublicKey>, Error> {
+    let sql = "SELECT key FROM devices WHERE member = ? AND unmet AND NOT revoked";
+    rows(db, sql, [member.as_str()], |row| Ok(PublicKey(row.get(0)?)))
 }
 
 /// A device has given all its retractions.

@@ -30,6 +30,7 @@ const METHODS: &[&str] = &[
     api::AddPasskey::NAME,
     api::Block::NAME,
     api::CloseReport::NAME,
+    api::ConfirmOwner::NAME,
     api::DecideRetractions::NAME,
     api::Dismiss::NAME,
     api::Export::NAME,

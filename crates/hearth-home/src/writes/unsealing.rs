@@ -11,12 +11,21 @@ use crate::store::gaps::{self, Subject};
 impl Writes {
     /// Has the member's root key vouch for this device, and report to the group's seal if that waits for it.
     /// On a restored server it is also their word that they have repeated the bans which that [lacks](gaps).
+    /// It needs no phrase if they have given that here since the loss.
     pub(crate) async fn confirm_owner(
         &self,
         member: &Member,
         request: ConfirmOwner,
     ) -> Result<GroupInfo, Error> {
-        let root = Device::root(self.members.root(member, request.phrase.as_deref())?.key());
+        let (epoch, key) = (self.link.lock().host.epoch, member.device.key.public());
+        let named = self
+            .members
+            .vouched_for(member.did, epoch.unwrap_or(1))
+            .await?;
+        let root = match self.members.root(member, request.phrase.as_deref()) {
+            Err(Error::NotFound(_)) if named.contains(&key) => None,
+            seed => Some(Device::root(seed?.key())),
+        };
         let (group, did) = (
             self.views.group_named(member, &request.group).await?,
             member.did,
@@ -34,9 +43,12 @@ impl Writes {
         let (pair, epoch) = ((group, did), Some(of));
         let confirm = move |db: &_| gaps::confirm(db, &did, Subject::Group(group));
         self.db.write(confirm).await?;
-        self.members
-            .vouch_for(&root.key, &[member.device.key.public()])
-            .await?;
+        self.link.lock().returns.unconfirmed.remove(&pair);
+        let Some(root) = root else {
+            self.members.tell_groups_again(did);
+            return self.views.show_group(member, &request.group).await;
+        };
+        self.members.vouch_for(&root.key, &[key]).await?;
         let report = (self.returner.report_of(did, of).await?, Vec::new());
         let reports = Vec::from_iter((is_wanted == Some(true)).then_some(report));
         if !(self.returner.send_vouch(pair, epoch).await?

@@ -251,26 +251,46 @@ pub(crate) fn is_wary(group: &GroupReader, whole_since: u32) -> Result<bool, Pro
     Ok(Loss::of(group, whole_since)?.wary_since().is_some())
 }
 
-/// The devices of a current member's that are vouched for, if the others may not read the group or its private
-/// channels, or use the member's powers.
+/// The devices of a member's that are trusted, unless all are or that [cannot change](Loss::hears_vouch_of). It also says
+/// whether that matters, since the others may not read the group or its private channels, or use the member's powers.
 pub(crate) fn vouched(
     group: &GroupReader,
     whole_since: u32,
     pass: &Pass,
-) -> Result<Option<Vec<PublicKey>>, Problem> {
-    if whole_since <= 1
-        || !(group
-            .is_member(&pass.author, pass.key)
-            .map_err(unreadable)?)
-        .1
-    {
+) -> Result<Option<(Vec<PublicKey>, bool)>, Problem> {
+    if whole_since <= 1 {
         return Ok(None);
     }
     let loss = Loss::of(group, whole_since)?;
-    let vouched = loss.vouched(pass.author)?;
+    if !own_row(group, pass)?.is_some_and(|(_, row)| loss.hears_vouch_of(&row)) {
+        return Ok(None);
+    }
     let matters =
         loss.core().is_none_or(Core::has_secrets) || loss.rank_of(&pass.author)?.is_some();
-    Ok(vouched.filter(|_| matters))
+    Ok(loss.vouched(pass.author)?.map(|it| (it, matters)))
+}
+
+/// Whether the asker may have the host fetch their own bodies, but is not given them, since their device may be a stolen one.
+pub(super) fn may_only_offer(
+    log: &GroupReader,
+    whole_since: u32,
+    asker: &Asker,
+) -> Result<bool, Problem> {
+    let (Asker::Member(pass), 2..) = (asker, whole_since) else {
+        return Ok(false);
+    };
+    let loss = Loss::of(log, whole_since)?;
+    if loss.core().is_some_and(Core::is_public) {
+        return Ok(false);
+    }
+    let enclosing = loss.enclosing()?;
+    let trusted = vouched(
+        enclosing.as_ref().map_or(log, |it| &it.0),
+        whole_since,
+        pass,
+    )?;
+    let trusted = trusted.as_ref().map(|(keys, _)| &keys[..]);
+    Ok(check_member(None, trusted, pass.author, pass.key).is_err())
 }
 
 /// The row of the member whose pass this is, and the entry that it is as of. A stranger and a

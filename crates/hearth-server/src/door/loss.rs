@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use hearth_core::page::Core;
+use hearth_core::page::{Core, Member};
 use hearth_core::rules::seal::vouching::{self, AllTrusted, TrustedOf};
 use hearth_core::rules::seal::{Lineage, LineageOf};
 use hearth_core::wire::Problem;
-use hearth_core::{Did, Page, PageKey, PublicKey, Seq};
+use hearth_core::{Did, Page, PageKey, PublicKey, Seq, Standing};
 use hearth_replica::machine::GroupReader;
 
 use super::access::unreadable;
@@ -70,6 +70,13 @@ impl<'a> Loss<'a> {
     pub(super) fn is_sealed(&self) -> bool {
         let seal = self.core().and_then(|it| it.seal.as_deref());
         awaits_losses(&self.lineage, seal, self.epoch)
+    }
+
+    /// Whether a member's devices need vouching, and can get it. A thief may have left since the loss, but can have put their
+    /// member out in no other way.
+    pub(super) fn hears_vouch_of(&self, row: &Member) -> bool {
+        row.standing == Standing::Active
+            || row.standing == Standing::Left && self.lineage.epoch_at(row.since) >= self.epoch
     }
 
     /// The epoch as of which devices need vouching, if they do.

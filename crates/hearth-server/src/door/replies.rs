@@ -1,10 +1,10 @@
 //! Gives a reply its bodies, and then judges its asker.
 
 use hearth_core::wire::call::{
-    Absence, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
+    Absence, Absent, Body, BodyRef, GetParts, Groups, Keeping, Part, PlacedBody,
 };
 use hearth_core::wire::{Call, PostStatus, Problem, Reply};
-use hearth_core::{Blob, PostAt, limits};
+use hearth_core::{Blob, Cid, PostAt, limits};
 
 use super::rule::Taker;
 use super::{Cleared, Door, Fetched, REQUEST_BYTES, Refusal, Shown, Version, access, within};
@@ -133,6 +133,11 @@ impl Door<'_> {
                 _ => return Err(access::unknown_group(stale)),
             }
         }
+        if access::is_own(call, asker)
+            && access::may_only_offer(&self.group, self.whole_since, asker)?
+        {
+            keep_back_bodies(&mut reply);
+        }
         if let (Call::GetMembers(get), Reply::GetMembers(found)) = (call, &mut reply) {
             let judged =
                 access::qualify_members(&self.group, self.whole_since, (get, found), asker);
@@ -207,6 +212,21 @@ impl Search<'_> {
             }
         };
         found.map(part).collect()
+    }
+}
+
+/// Takes the bodies out of a reply to their owner, and says that they are withheld.
+fn keep_back_bodies(reply: &mut Reply) {
+    match reply {
+        Reply::GetBodies(found) => {
+            for Body { uri, bytes, .. } in std::mem::take(&mut found.bodies) {
+                let (cid, why) = (Cid::of(&bytes), Absent::Withheld);
+                let body = BodyRef { uri, cid };
+                found.absent.push(Absence { body, why });
+            }
+        }
+        Reply::GetParts(found) => found.parts.retain(|it| it.bytes.is_none()),
+        _ => {}
     }
 }
 

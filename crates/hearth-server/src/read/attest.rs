@@ -7,11 +7,13 @@ use hearth_core::format::admitted;
 use hearth_core::rules::ReasonFor;
 use hearth_core::rules::seal::{LineageOf, Reported};
 use hearth_core::rules::{ClosingAt, Needless};
-use hearth_core::wire::call::{Attestations, EditPrecedent, EditVerdict, GetAttestations, Readers};
+use hearth_core::wire::call::{
+    Attestations, EditPrecedent, EditVerdict, GetAttestations, OwnDevices, Readers,
+};
 use hearth_core::wire::{Pass, Problem};
 use hearth_core::{
-    Attested, Blob, Entry, FORMAT_VERSION, Invalid, Origin, PageKey, Place, Receipt, Run, Seq,
-    Signed, Verdict,
+    Attested, Blob, Did, Entry, FORMAT_VERSION, Invalid, Origin, PageKey, Place, PublicKey,
+    Receipt, Run, Seq, Signed, Verdict, limits,
 };
 use hearth_store::Error;
 
@@ -66,16 +68,32 @@ impl Answerer<'_> {
         let readers = readers.map(vouched).transpose()?;
 
         let attested = self.attested(&verdicts, |it| it.author == pass.author)?;
+        let trusted = access::vouched(self.group, self.whole_since, pass)?;
+        let devices = trusted.clone().map(|(it, _)| self.own_devices(pass, it));
         Ok(Attestations {
             stale: self.stale,
             epoch: self.epoch,
             verdicts,
             attestations: sign(self.id, self.footing()?, &attested, self.prover),
             report: Some(report),
-            vouched: access::vouched(self.group, self.whole_since, pass)?,
+            vouched: trusted.and_then(|(keys, matters)| matters.then_some(keys)),
+            devices: devices.transpose().map_err(unreadable)?,
             readers,
             reason: self.reason_for(pass)?,
         })
+    }
+
+    fn own_devices(&self, pass: &Pass, trusted: Vec<PublicKey>) -> Result<OwnDevices, Error> {
+        let (did, mut used) = (&pass.author, Vec::new());
+        let named = self.group.devices(did)?.into_iter().rev();
+        for key in named.take(limits::REPORTED_DEVICES) {
+            let is_settled = Did::of(&key) == *did
+                || trusted.contains(&key)
+                || (self.is_revoked)(did, key)
+                || self.group.is_revoked(did, key)?;
+            used.extend((!is_settled).then_some(key));
+        }
+        Ok(OwnDevices { trusted, used })
     }
 
     /// Why the asker was put out, or else last timed out.

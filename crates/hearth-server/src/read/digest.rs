@@ -26,8 +26,9 @@ fn tag(did: &Did) -> Tag {
 
 /// An entry that some summary may name.
 enum Item {
-    Retraction(Tag),
-    /// A revision, a revocation or a change of standing.
+    /// A retraction or a revocation, which other members bring back after a loss.
+    Witnessed(Tag),
+    /// A revision or a change of standing.
     Concerns(Tag),
     Reshown(Box<EditId>),
     Closing,
@@ -39,7 +40,7 @@ impl Item {
     /// Whom it is about, unless every summary takes note of it.
     fn member(&self) -> Option<Tag> {
         match *self {
-            Self::Retraction(tag) | Self::Concerns(tag) => Some(tag),
+            Self::Witnessed(tag) | Self::Concerns(tag) => Some(tag),
             _ => None,
         }
     }
@@ -157,10 +158,10 @@ impl Digest {
                 tally.newest = seq;
                 None
             }
-            Effect::Retract { .. } => Some(Item::Retraction(tag(&entry.author))),
-            Effect::Revise(_) | Effect::RevokeKey { .. } => {
-                Some(Item::Concerns(tag(&entry.author)))
+            Effect::Retract { .. } | Effect::RevokeKey { .. } => {
+                Some(Item::Witnessed(tag(&entry.author)))
             }
+            Effect::Revise(_) => Some(Item::Concerns(tag(&entry.author))),
             Effect::Standing { did, .. } => Some(Item::Concerns(tag(did))),
             &Effect::Hide {
                 post, on: false, ..
@@ -224,7 +225,7 @@ impl Digest {
             let (seq, item) = &self.items[next];
             let lot = interest.next_lot(*seq);
             if lot == *seq {
-                places.extend(matches!(item, Item::Retraction(_)).then_some(next));
+                places.extend(matches!(item, Item::Witnessed(_)).then_some(next));
                 next += 1;
             } else {
                 next = place_after(lot - 1);
@@ -246,8 +247,8 @@ impl Digest {
         for place in self.places_for(interest, after, summary.last) {
             let (seq, ref item) = self.items[place];
             match item {
-                Item::Retraction(tag) if !interest.has(tag) => summary.witness.push(seq),
-                Item::Retraction(_) | Item::Concerns(_) => summary.own.push(seq),
+                Item::Witnessed(tag) if !interest.has(tag) => summary.witness.push(seq),
+                Item::Witnessed(_) | Item::Concerns(_) => summary.own.push(seq),
                 Item::Reshown(post) => summary.reshown.push(**post),
                 Item::Closing => summary.closing = Some(seq),
                 Item::Channels => summary.channels = Some(seq),

@@ -194,6 +194,18 @@ impl GroupReader {
         Ok(self.rows(dids, held, load)?.1)
     }
 
+    /// The keys that have signed someone's entries.
+    pub fn devices(&self, did: &Did) -> Result<Vec<PublicKey>, Error> {
+        let held = |group: Seen, did: &_| group.devices(did);
+        let load = |stored: Option<&Stored>, did: &_| {
+            let row = stored.map(|it| it.author(did)).transpose()?;
+            Ok(Vec::from_iter(
+                row.iter().flat_map(|it| &it.devices).map(|it| it.0),
+            ))
+        };
+        Ok(self.rows(&[*did], held, load)?.1.concat())
+    }
+
     /// Whether `did` has set this bar in this group.
     pub fn is_barred(&self, did: &Did, barred: Barred) -> Result<bool, Error> {
         let held = |group: Seen| group.has_tombstone(&(*did, barred));

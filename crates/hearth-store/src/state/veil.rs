@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use hearth_core::page::{Mark, Wrapper};
 use hearth_core::proof::LogTree;
 use hearth_core::rules::{Barred, Decided, MemoKey};
-use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt};
+use hearth_core::{Blob, Did, EditId, GroupId, Hash, MemberNo, Page, PageKey, PostAt, PublicKey};
 
 use super::Shard;
 use super::digest::ROWS_SINCE_RULES;
@@ -157,6 +157,12 @@ impl<'a> Seen<'a> {
     /// It counts hidden commands too.
     pub(super) fn has_revoked(self, did: &Did) -> Option<bool> {
         Some(self.group.authors.peek(did)?.row.author.has_revoked)
+    }
+
+    /// It counts hidden commands too.
+    pub(super) fn devices(self, did: &Did) -> Option<Vec<PublicKey>> {
+        let known = &self.group.authors.peek(did)?.row.devices;
+        Some(known.iter().map(|(key, _)| *key).collect())
     }
 
     pub(super) fn has_tombstone(self, key: &(Did, Barred)) -> bool {

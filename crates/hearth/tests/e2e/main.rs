@@ -94,6 +94,7 @@ mod tokens;
 mod undone;
 mod upgrade_command;
 mod upgrading;
+mod vouching;
 mod whole_reads;
 mod withdrawals;
 mod withheld;

@@ -102,6 +102,14 @@ fn a_retracted_post_of_someone_who_never_joined_is_erased() {
     dev.until_erased(HOME, "a regret");
 }
 
+fn until_caught_up(dev: &Dev) {
+    let metrics = format!("http://{}/metrics", dev.process(HOME).address);
+    eventually("it has caught up", || {
+        let mut reply = agent().get(&metrics).call().unwrap();
+        (reply.body_mut().read_to_string().unwrap()).contains("catching_up 0")
+    });
+}
+
 /// Restores the host and the first member's server, and waits until that holds back its report.
 fn restore_both(dev: &mut Dev) {
     dev.lose_and_restore(&[]);
@@ -177,12 +185,43 @@ fn a_restored_server_that_has_caught_up_reports_after_a_later_loss() {
     dev.back_up_accounts();
     dev.lose_and_restore(&[]);
     dev.restart(HOME);
-    let metrics = format!("http://{}/metrics", dev.process(HOME).address);
-    eventually("it has caught up", || {
-        let mut reply = agent().get(&metrics).call().unwrap();
-        (reply.body_mut().read_to_string().unwrap()).contains("catching_up 0")
-    });
+    until_caught_up(&dev);
     dev.lose_all_since_the_backup();
     dev.until_noticed(HOME);
     a.post(group, "the seal has gone");
+}
+
+#[test]
+fn one_whose_member_has_only_a_public_group_and_no_role_trusts_none_either() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    let [stolen, phone] = ["stolen", "phone"].map(|it| dev.add_paired(&a, it));
+    let (key, phrase) = (key_of(&stolen), a.ok(&["key", "phrase"]).text("phrase"));
+    dev.back_up_host();
+    dev.back_up_accounts();
+    ["stolen", "phone", "home-b"]
+        .iter()
+        .for_each(|it| dev.kill(it));
+    a.ok(&["device", "revoke", &key]);
+
+    dev.lose_and_restore(&[]);
+    dev.lose_all_since_the_backup();
+    [HOME, "home-b"].iter().for_each(|it| dev.restart(it));
+    dev.until_noticed(HOME);
+    until_caught_up(&dev);
+    dev.restart("stolen");
+    dev.until_noticed("stolen");
+    eventually("it is told to get confirmed", || {
+        let synced = stolen.run(&["peer", "sync", "--json"]).json();
+        let last = &synced["peers"][0]["last"];
+        assert!(!(last.is_object() && last["error"].is_null()), "{synced}");
+        last.to_string().contains("hearth group confirm")
+    });
+
+    dev.kill("stolen");
+    dev.restart("phone");
+    dev.until_noticed("phone");
+    phone.typing(&phrase).ok(&["group", "confirm", group]);
+    eventually("the phone syncs", || syncs(&phone));
 }

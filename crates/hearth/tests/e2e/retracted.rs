@@ -98,10 +98,15 @@ fn a_text_is_shown_again_once_its_retraction_proves_to_be_a_revoked_devices() {
 
 #[track_caller]
 pub(crate) fn until_witnessed(reader: &Cli) {
-    eventually("the reader has the signed retraction", || {
+    until_holds_edit(reader, b"\x67retract\xa1\x64post");
+}
+
+/// Waits until a reader has stored a signed edit whose action begins with these bytes.
+pub(crate) fn until_holds_edit(reader: &Cli, action: &[u8]) {
+    eventually("the reader has the signed edit", || {
         // The database is locked, so its bytes are searched for the action's encoding.
         let bytes = std::fs::read(reader.home.join("home.db")).unwrap();
-        memchr::memmem::find(&bytes, b"\x67retract\xa1\x64post").is_some()
+        memchr::memmem::find(&bytes, action).is_some()
     });
     // A kill could still undo that write. This read waits for its commit.
     reader.ok(&["outbox"]);

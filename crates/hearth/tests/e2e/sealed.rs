@@ -740,6 +740,9 @@ fn a_stolen_device_reads_nothing_while_its_member_is_away_and_their_others_read_
     assert!(dev.files_holding("stolen", "after the loss").is_empty());
 
     ["home-b", "phone"].iter().for_each(|it| dev.restart(it));
+    // The server with the root key was off at the loss, so it waits for its member's word.
+    dev.until_noticed("home-b");
+    member.ok(&["device", "grant", &phone.ok(&["whoami"]).text("device")]);
     eventually("the phone reads", || {
         can_read(&phone, group) && phone.texts(group) == ["after the loss"]
     });

@@ -6,7 +6,7 @@ use crate::page::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Decided, Ledger, Memo, returning};
 use crate::{
-    Closes, Closings, EditId, Effect, NamedClosing, Place, PublicKey, Reason, Signed, Warrant,
+    Closes, Closings, EditId, Effect, NamedClosing, Place, PublicKey, Reason, Seq, Signed, Warrant,
     limits,
 };
 
@@ -91,13 +91,14 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// Someone who is not awaited may report ahead, as one who cannot watch the seal must. Only an
-    /// awaited member can name other devices.
+    /// awaited member can name other devices than `key`, whose report this is.
     pub(in crate::rules) fn report(
         &mut self,
+        key: PublicKey,
         epoch: u32,
         devices: &[PublicKey],
     ) -> Ruling<Effect, L> {
-        let (did, key) = (self.signer.did, self.signer.key);
+        let did = self.signer.did;
         let is_known = self.signer.known.member.is_some();
         let seal = self.seal_of(epoch)?;
         let may_matter = is_known && !seal.awaited.is_empty();
@@ -141,9 +142,10 @@ impl<L: Ledger> Case<'_, L> {
             Reason::NotPermitted,
         )?;
         // Devices need vouching for long after the seal has gone.
-        let since = lineage(self.ledger).map_err(Halt::Storage)?.latest();
-        let frees =
-            self.rules >= vouching::SINCE_RULES && since.is_some_and(|it| it.epoch == epoch);
+        let lineage = lineage(self.ledger).map_err(Halt::Storage)?;
+        let frees = self.rules >= vouching::SINCE_RULES
+            && vouching::may_have_reached(&lineage, epoch, self.rules)
+            && lineage.epoch_at(Seq::MAX) <= epoch;
         let seal = self.core()?.seal.clone().filter(|it| it.epoch == epoch);
         let is_doubted = seal.as_ref().is_some_and(|it| it.doubts(did, key));
         ensure(is_operator || !is_doubted, Reason::NotPermitted)?;

@@ -2,8 +2,7 @@
 //!
 //! Any device may be a stolen one whose revocation was lost, and its member may stay away for long after the
 //! seal has gone. So a device is trusted only as of the epoch for which its root key, which cannot be revoked, has
-//! vouched for it. All of a member's devices are trusted if the group first hears of that member by a new edit of
-//! theirs, or once the operator waives them.
+//! vouched for it, or if it signed the new edit by which the group first heard of its member. The operator can waive that.
 //!
 //! Nodes judge a private group's readers by this record. The rules hold back what an [unvouched](is_unvouched) device
 //! writes where it may not read, and its use of any power. That only makes edits wait, so an audit need not know of it.
@@ -15,11 +14,15 @@ use super::{Lineage, lineage};
 use crate::page::SealStep;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
-use crate::{Action, Class, Did, Effect, Entry, PublicKey, Reason, Seq, Wait, limits};
+use crate::{
+    Action, Class, Did, Effect, Entry, OpenRun, PageKey, PublicKey, Reason, Seq, Standing, Wait,
+    limits,
+};
 
 /// The first version of the rules in which devices need vouching.
 pub const SINCE_RULES: u16 = 7;
-/// The first in which that holds for a device's word on a void proof, and for the rest of a profile that it closes.
+/// The first in which that holds for a device's word on a void proof, for the rest of a profile that it closes, and for
+/// the other devices of someone who founds or joins after the loss.
 pub(in crate::rules) const VOUCHERS_SINCE_RULES: u16 = 8;
 
 /// How an edit waits for its device to be vouched for.
@@ -63,6 +66,51 @@ impl Trusted {
     }
 }
 
+/// Trusts some more of a member's devices as of `epoch`.
+fn trust<L: Ledger>(
+    ledger: &mut L,
+    did: Did,
+    devices: &[PublicKey],
+    epoch: u32,
+) -> Result<(), L::Error> {
+    let mut trusted = TrustedOf(did).get(ledger)?.unwrap_or_default();
+    let known = trusted.only(epoch).unwrap_or_default();
+    for key in devices.iter().filter(|it| !known.contains(it)) {
+        trusted.devices.retain(|it| it.0 != *key);
+        trusted.devices.push((*key, epoch));
+    }
+    let excess = (trusted.devices.len()).saturating_sub(2 * limits::REPORTED_DEVICES);
+    trusted.devices.drain(..excess);
+    TrustedOf(did).put(ledger, &trusted);
+    Ok(())
+}
+
+/// A group has been founded in `epoch`, after a loss. Its founder's other devices may be stolen ones.
+pub(super) fn found<L: Ledger>(
+    ledger: &mut L,
+    run: &OpenRun,
+    epoch: u32,
+    rules: u16,
+) -> Result<(), L::Error> {
+    if rules < VOUCHERS_SINCE_RULES || run.group.is_channel() {
+        return Ok(());
+    }
+    AllTrusted.put(ledger, &1);
+    trust(ledger, run.run.author, &[run.run.key], epoch)
+}
+
+/// Whether devices may need vouching for `epoch`. An audit cannot see in which one a group was founded, so that of a group
+/// with no seal is any, unless it is known.
+pub(super) fn may_have_reached(lineage: &Lineage, epoch: u32, rules: u16) -> bool {
+    let reached = match (lineage.latest(), lineage.founded) {
+        (Some(seal), _) => seal.epoch,
+        _ if rules < VOUCHERS_SINCE_RULES => return false,
+        (None, 0) => u32::MAX,
+        (None, founded) => founded,
+    };
+    (2..=reached).contains(&epoch)
+}
+
 /// Whether devices need vouching in a group with this [`AllTrusted`], whose shard has lost nothing since the start of
 /// the epoch `whole_since`.
 pub fn is_wary(all_trusted: Option<u32>, lineage: &Lineage, whole_since: u32) -> bool {
@@ -98,29 +146,27 @@ pub(super) fn begin<L: Ledger>(
         let reached = Some(lineage.epoch_at(Seq::MAX)).filter(|it| *it < epoch);
         AllTrusted.put(ledger, &reached.unwrap_or(1));
     }
+    // So its founding was no new edit.
+    if rules >= VOUCHERS_SINCE_RULES
+        && lineage.founded == epoch
+        && let Some(founder) = ledger.page(PageKey::member(0))?.member(0).map(|it| it.did)
+    {
+        TrustedOf(founder).put(ledger, &Trusted::default());
+    }
     Ok(())
 }
 
-/// Remembers whom an entry trusts. `is_new` says that its edit was not taken back after a loss.
+/// Remembers whom an entry trusts. `key` signed its edit, and `is_new` says that this was not taken back after a loss.
 pub(in crate::rules) fn note<L: Ledger>(
     ledger: &mut L,
-    entry: &Entry,
+    (entry, key): (&Entry, PublicKey),
     is_new: bool,
     rules: u16,
 ) -> Result<(), L::Error> {
     let members = match (&entry.effect, entry.seal_step()) {
         _ if rules < SINCE_RULES => return Ok(()),
         (_, Some(&SealStep::Vouched { epoch, ref devices })) => {
-            let mut trusted = TrustedOf(entry.author).get(ledger)?.unwrap_or_default();
-            let known = trusted.only(epoch).unwrap_or_default();
-            for key in devices.iter().filter(|it| !known.contains(it)) {
-                trusted.devices.retain(|it| it.0 != *key);
-                trusted.devices.push((*key, epoch));
-            }
-            let excess = (trusted.devices.len()).saturating_sub(2 * limits::REPORTED_DEVICES);
-            trusted.devices.drain(..excess);
-            TrustedOf(entry.author).put(ledger, &trusted);
-            return Ok(());
+            return trust(ledger, entry.author, devices, epoch);
         }
         (_, Some(SealStep::Ended { waive })) => match &waive.devices {
             Some(members) => members,
@@ -135,14 +181,19 @@ pub(in crate::rules) fn note<L: Ledger>(
         ) if is_new && *did == entry.author => std::slice::from_ref(did),
         _ => return Ok(()),
     };
-    let Some(since) = lineage(ledger)?.latest() else {
+    let lineage = lineage(ledger)?;
+    let epoch = lineage.epoch_at(Seq::MAX);
+    if !may_have_reached(&lineage, epoch, rules) {
         return Ok(());
-    };
+    }
+    if rules >= VOUCHERS_SINCE_RULES && entry.seal_step().is_none() {
+        return trust(ledger, entry.author, &[key], epoch);
+    }
     if members.is_empty() {
-        AllTrusted.put(ledger, &since.epoch);
+        AllTrusted.put(ledger, &epoch);
     }
     for &did in members {
-        let (all, devices) = (since.epoch, Vec::new());
+        let (all, devices) = (epoch, Vec::new());
         TrustedOf(did).put(ledger, &Trusted { all, devices });
     }
     Ok(())
@@ -182,21 +233,36 @@ impl<L: Ledger> Case<'_, L> {
     }
 
     /// The run has been checked to hold the root key's signature, so any device may bring it.
+    ///
+    /// A word that is no news is the root key's report, if a device that it names brings it. So a member who has that key
+    /// only while they type their phrase need not have it when the seal comes to want it.
     pub(in crate::rules) fn vouch(&mut self, epoch: u32, keys: &[PublicKey]) -> Ruling<Effect, L> {
         ensure(self.rules >= SINCE_RULES, Reason::NotPermitted)?;
-        ensure(self.is_active()?, Reason::NotMember)?;
-        let since = lineage(self.ledger).map_err(Halt::Storage)?.latest();
-        let trusted = TrustedOf(self.signer.did).get(self.ledger);
-        let known = trusted
-            .map_err(Halt::Storage)?
-            .unwrap_or_default()
-            .only(epoch);
-        ensure(
-            since.is_some_and(|it| (2..=it.epoch).contains(&epoch))
-                && known.is_some_and(|known| keys.iter().any(|it| !known.contains(it))),
-            Reason::NoChange,
-        )?;
-        let devices = keys.to_vec();
-        Ok(SealStep::Vouched { epoch, devices }.into_effect(self.id))
+        let (did, key, is_active) = (self.signer.did, self.signer.key, self.is_active()?);
+        let lineage = lineage(self.ledger).map_err(Halt::Storage)?;
+        let trusted = TrustedOf(did).get(self.ledger).map_err(Halt::Storage)?;
+        let known = trusted.unwrap_or_default().only(epoch);
+        // Someone who has left needs a trusted device for their own texts, and can make only so many entries by that.
+        let is_leaver = match (self.signer.known.member, &known) {
+            (Some(number), Some(known)) if self.rules >= VOUCHERS_SINCE_RULES => {
+                self.member(number)?.standing == Standing::Left
+                    && known.len() < limits::REPORTED_DEVICES
+            }
+            _ => false,
+        };
+        if (is_active || is_leaver)
+            && may_have_reached(&lineage, epoch, self.rules)
+            && known.is_some_and(|known| keys.iter().any(|it| !known.contains(it)))
+        {
+            let devices = keys.to_vec();
+            return Ok(SealStep::Vouched { epoch, devices }.into_effect(self.id));
+        }
+        let may_report = self.rules >= VOUCHERS_SINCE_RULES && keys.contains(&key);
+        let is_awaited = (self.core()?.seal.as_ref()).is_some_and(|it| it.awaits_root_of(&did));
+        match did.root_key() {
+            Ok(root) if may_report && is_awaited => self.report(root, epoch, &[key]),
+            _ if is_active => Err(Reason::NoChange.into()),
+            _ => Err(Reason::NotMember.into()),
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hearth_home::api::{Export, MakeWebLink, WhoAmI};
+use hearth_home::api::{ConfirmOwner, Export, MakeWebLink, WhoAmI};
 
 use super::{Community, GROUP};
 use crate::harness::{Cli, Fields, Visitor, eventually};
@@ -264,4 +264,82 @@ fn restore_whole_machine(has_note: bool) {
         (community.look("/cluster")).is_some_and(|it| it["nodes"][0]["url"].is_string())
     });
     community.owner().ok(&["group", "create", "A second group"]);
+}
+
+/// Makes a newcomer a moderator, and restores the groups, and the accounts too if `with_accounts`.
+fn restored_with_a_moderator(community: &mut Community, with_accounts: bool) -> Visitor {
+    community.start();
+    let (moderator, owner) = (community.newcomer("Birch"), community.owner());
+    moderator.post(GROUP, "before");
+    owner.ok(&["role", "create", GROUP, "staff", "--permissions", "ban"]);
+    owner.ok(&["role", "give", GROUP, "staff", moderator.did().as_str()]);
+    let accounts = community.back_up_accounts();
+    let [groups, folder, key] = ["groups", "community", "old/authority/host.key"]
+        .map(|it| community.path(it).to_str().unwrap().to_owned());
+    assert_eq!(community.operate(&["backup", &groups]).code, 0);
+    community.stop();
+    fs::rename(&folder, community.path("old")).unwrap();
+
+    let node = community.node.map(|it| it.to_string()).join(",");
+    let restored = Cli::new(community.dev.dir()).run(&[
+        "cluster",
+        "restore",
+        &groups,
+        "--real",
+        "--dir",
+        &folder,
+        "--node",
+        &node,
+        "--host-key",
+        &key,
+    ]);
+    assert_eq!(restored.code, 0, "{restored:?}");
+    let move_back = |name: &str| {
+        let [old, new] = ["old", "community"].map(|it| community.path(it).join(name));
+        fs::rename(old, new).unwrap();
+    };
+    move_back("community.json");
+    match with_accounts {
+        true => drop(community.owner().ok(&["restore", &accounts])),
+        false => move_back("home"),
+    }
+    community.start_and_confirm();
+    moderator
+}
+
+#[test]
+fn a_moderator_who_has_only_a_browser_ends_the_seal_by_signing_in_with_their_phrase() {
+    let mut community = Community::new();
+    let mut moderator = restored_with_a_moderator(&mut community, false);
+    let seals = || community.operate(&["seals"]).out;
+    eventually("only their root key is awaited", || {
+        let listed = seals();
+        listed.matches("a report from").count() == 1
+            && listed.contains(&format!("the root key of {}", moderator.did()))
+    });
+    moderator.use_phrase().unwrap();
+    eventually("it has gone", || seals().contains("Nothing is sealed"));
+    moderator.post(GROUP, "after");
+}
+
+#[test]
+fn one_whose_account_was_restored_too_also_says_that_they_have_repeated_their_bans() {
+    let mut community = Community::new();
+    let mut moderator = restored_with_a_moderator(&mut community, true);
+    let seals = || community.operate(&["seals"]).out;
+    moderator.use_phrase().unwrap();
+    let banned = community.visitor().did().to_string();
+    let ban = ["--as", &moderator.did().to_string(), "ban", GROUP, &banned];
+    let mut made = serde_json::Value::Null;
+    eventually("their ban is taken", || {
+        let ran = community.owner().run(&[&ban[..], &["--json"]].concat());
+        made = serde_json::from_str(&ran.out).unwrap_or_default();
+        made["id"].is_string()
+    });
+    moderator.saved(&serde_json::json!({"edits": [made]}));
+    assert!(seals().contains(moderator.did().as_str()));
+
+    let (group, phrase) = (GROUP.into(), None);
+    moderator.call(&ConfirmOwner { group, phrase }).unwrap();
+    eventually("it has gone", || seals().contains("Nothing is sealed"));
 }

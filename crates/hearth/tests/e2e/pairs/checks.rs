@@ -1,5 +1,6 @@
 //! What an exit code of 0 promises, and what must hold at the end.
 
+use std::fs;
 use std::time::Instant;
 
 use super::{Device, HOUSE, MODERATOR, Post, Power, Story};
@@ -53,10 +54,13 @@ impl Story {
         }
     }
 
-    /// Does as a device says, once, but only if its member has left the house, which has the root key to vouch for it.
+    /// Does as a device says, once, but only if the house cannot vouch for it. That has the root key until its member leaves,
+    /// and vouches unless it was away at the restore.
     fn give_phrase_if_asked(&mut self, member: usize, device: &Device) {
         let has_root_key = (self.members[member].devices.iter()).any(|it| it.server == HOUSE);
-        if has_root_key || self.confirmed.contains(&device.server) {
+        let log = fs::read_to_string(self.dev.dir().join(format!("logs/{HOUSE}.log"))).unwrap();
+        let was_away = log.contains("was away when the host lost data");
+        if has_root_key && !was_away || self.confirmed.contains(&device.server) {
             return;
         }
         let outbox = device.cli.ok(&["outbox"]);
