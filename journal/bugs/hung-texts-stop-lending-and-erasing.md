@@ -6,4 +6,5 @@
 - **Fix:** Both read as the door does. A late text is not taken for missing: the borrower asks another node or again, and the erasing passes over that post and comes back to it. Files are read with `O_NOATIME`.
 - **Tests:** `a_node_whose_log_and_texts_hang_still_erases_attachments_after_a_revision`, `a_node_whose_texts_hang_lends_those_that_the_system_has_in_memory` and `a_read_leaves_the_time_of_access_alone`.
 - **Cost:** One more call to the system for each file that is opened. A loan of cold texts takes a thread, and is asked for again if the disk needs over two seconds for it.
-- **Left:** A sweep still waits for the disk that it sweeps, and so does the check of a revised post's attachments. Sweeps share their threads with lending. To give up on a late text would let a cache pass for swept, and to read each on a thread of its own would slow every start.
+- **Left:** A stalled replica reads its state to learn its groups' heads. So if that disk hangs too, and the pages are not in memory, it erases nothing on its other disks. The test first hung the state as well, and failed in 2 of 4 runs.
+  A sweep still waits for the disk that it sweeps, and so does the check of a revised post's attachments. Sweeps share their threads with lending. To give up on a late text would let a cache pass for swept, and to read each on a thread of its own would slow every start.

@@ -211,6 +211,14 @@ fn a_node_whose_log_hangs_erases_the_texts_that_it_has_and_takes_no_more() {
 #[test]
 fn a_node_whose_log_and_texts_hang_still_erases_attachments_after_a_revision() {
     let mut dev = fragile();
+    // The log gets a disk of its own, since the erasing reads the state.
+    let data = dev.process("node-3").dir.join("data");
+    dev.kill("node-3");
+    fs::create_dir(data.join("apart")).unwrap();
+    fs::rename(data.join("wal"), data.join("apart/wal")).unwrap();
+    std::os::unix::fs::symlink("apart/wal", data.join("wal")).unwrap();
+    dev.restart("node-3");
+    dev.until_ready("node-3");
     let (a, _) = dev.members();
     dev.reroute("home-a", dev.process("node-1").address.parse().unwrap());
     let group = &a.found_with(&[]);
@@ -222,7 +230,7 @@ fn a_node_whose_log_and_texts_hang_still_erases_attachments_after_a_revision() {
     until_shelved(&dev, "a tpyo")
         .iter()
         .for_each(|it| uncache(it));
-    hang(&dev, "data");
+    hang(&dev, "data/apart");
     hang(&dev, "data/bodies");
     a.ok(&["revise", &typo, "a typo"]);
     a.ok(&["retract", &regret]);
