@@ -7,4 +7,4 @@
 - **Not chosen.** An open port alone proves nothing, since another program may have the address by now. A check of the node's certificate needs the old authority's, and an operator may have only `host.key`.
 - **Test.** `hosting::page::a_grown_community_is_not_restored_beside_its_nodes_and_loses_nothing_with_its_first_machine`.
 - **Cost.** A restore waits up to 5 s for machines that are gone. The peer port tells any caller the host's public key, as the clients' port does.
-- **Left.** A node is not found if it joined after the backup, is frozen or cut off, or runs 0.3.0 or earlier.
+- **Left.** A node is not found if it joined after the backup, is frozen or cut off, or runs 0.3.0 or earlier. [A later fix](restore-beside-silent-nodes.md) covers most of that.

@@ -111,7 +111,13 @@ impl Config {
     /// Reads the file at `path`. It is checked once flags have had their say.
     pub fn load(path: &Path) -> Result<Self> {
         let read = || {
-            let mut config: Self = toml::from_str(&read_text(path)?)?;
+            let text = read_text(path)?;
+            // A full disk leaves such a file, and the defaults would put the node at other addresses.
+            ensure!(
+                !text.parse::<toml::Table>()?.is_empty(),
+                "it has no settings; put them back from a copy"
+            );
+            let mut config: Self = toml::from_str(&text)?;
             let folder = folder_of(path)?;
             config.paths().for_each(|path| *path = folder.join(&*path));
             anyhow::Ok(config)

@@ -84,25 +84,59 @@ pub async fn connect(address: SocketAddr, source: Option<IpAddr>) -> io::Result<
     }
 }
 
-/// The result of the first attempt to succeed, or else the last failure. Each begins when one before
-/// it fails, or has had its head start.
+/// The result of the first attempt to succeed, or else the failure of the one that got furthest. Each begins
+/// when one before it fails, or has had its head start.
 pub async fn first_to_answer<T>(
     attempts: impl IntoIterator<Item = impl Future<Output = io::Result<T>>>,
 ) -> io::Result<T> {
     let mut waiting: Vec<_> = attempts.into_iter().collect();
     waiting.reverse();
     let mut running = FuturesUnordered::new();
-    let mut failure = io::Error::other("the name has no address");
+    let mut failures = Vec::new();
     loop {
         running.extend(waiting.pop());
         tokio::select! {
             ended = running.next() => match ended {
                 Some(Ok(answer)) => return Ok(answer),
-                Some(Err(error)) => failure = error,
-                None => return Err(failure),
+                Some(Err(error)) => failures.push(error),
+                None => break,
             },
             () = sleep(HEAD_START), if !waiting.is_empty() => {}
         }
+    }
+    let furthest = failures.into_iter().max_by_key(progress_before);
+    Err(furthest.unwrap_or_else(|| io::Error::other("the name has no address")))
+}
+
+/// How far a dial got: not off this machine, to no listener, or into a handshake.
+fn progress_before(failure: &io::Error) -> u8 {
+    use io::ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, TimedOut};
+    match failure.kind() {
+        ConnectionRefused | HostUnreachable | TimedOut => 1,
+        ConnectionReset => 2,
+        _ if failure.raw_os_error().is_some() => 0,
+        _ => 3,
+    }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_dial_tells_the_failure_of_the_attempt_that_got_furthest() {
+    use rustix::io::Errno;
+
+    let failures = || {
+        let expired = io::Error::new(io::ErrorKind::InvalidData, "the certificate has expired");
+        [
+            expired,
+            Errno::CONNREFUSED.into(),
+            Errno::NETUNREACH.into(),
+            Errno::AFNOSUPPORT.into(),
+        ]
+    };
+    for (first, expected) in failures().iter().enumerate().take(2) {
+        let attempts = failures().into_iter().skip(first);
+        let failed = first_to_answer(attempts.map(async |it| io::Result::<()>::Err(it))).await;
+        assert_eq!(failed.unwrap_err().kind(), expected.kind());
     }
 }
 

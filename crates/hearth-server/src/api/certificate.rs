@@ -48,6 +48,20 @@ pub fn server_config(tls: &Tls) -> Result<ServerConfig> {
     }
     let shown = Arc::new(Shown(RwLock::new(certified.into())));
     tokio::spawn(keep_renewing(tls.clone(), Arc::downgrade(&shown), hangups));
+    config_showing(shown)
+}
+
+/// The same with one text that holds a key and its chain.
+pub fn fixed_server_config(pem: &[u8]) -> Result<ServerConfig> {
+    let (chain, key) = (
+        hearth_client::certificates_in(pem)?,
+        PrivateKeyDer::from_pem_slice(pem)?,
+    );
+    let certified = CertifiedKey::from_der(chain, key, &credentials::provider())?;
+    config_showing(Arc::new(Shown(RwLock::new(certified.into()))))
+}
+
+fn config_showing(shown: Arc<Shown>) -> Result<ServerConfig> {
     let mut config = ServerConfig::builder_with_provider(super::sealing::provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()

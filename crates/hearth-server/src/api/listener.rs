@@ -103,7 +103,8 @@ impl Listener {
     pub async fn next_caller(&self) -> (TcpStream, Arc<dyn Send + Sync>) {
         loop {
             let (tcp, caller) = accept(&self.socket).await;
-            if let Some(place) = self.places.take(caller.ip()) {
+            // The proxy opens a second socket to pass it on.
+            if let Some(place) = self.places.take_with(caller.ip(), 2) {
                 return (tcp, place);
             }
         }

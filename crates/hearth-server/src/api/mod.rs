@@ -24,7 +24,7 @@ use std::task::{Context, Poll};
 
 use axum::Router;
 pub(crate) use certificate::sound_certificate;
-pub use certificate::{Tls, server_config};
+pub use certificate::{Tls, fixed_server_config, server_config};
 use hearth_core::wire::{Approach, ClientMessage, Hello, Problem};
 pub use listener::Listener;
 pub(crate) use listener::{accept, bind, proxy_urls, serve_stream};

@@ -116,6 +116,15 @@ impl Places {
 
     /// A place for a connection from `caller`, if there is one.
     pub(super) fn take(self: &Arc<Self>, caller: IpAddr) -> Option<Arc<Place>> {
+        self.take_with(caller, 1)
+    }
+
+    /// The same where each connection needs this many descriptors.
+    pub(super) fn take_with(
+        self: &Arc<Self>,
+        caller: IpAddr,
+        descriptors: usize,
+    ) -> Option<Arc<Place>> {
         let caller = caller.to_canonical();
         let is_trusted = self.trusted.iter().any(|it| it.contains(caller));
         let limit = self.per_address.filter(|_| !is_trusted);
@@ -125,7 +134,7 @@ impl Places {
         };
         let taken = &mut *self.taken.lock();
         let is_over = |(held, limit): (&Held, u32)| held.relays == 0 && held.connections >= limit;
-        if taken.all >= self.most
+        if taken.all >= self.most / descriptors
             || taken
                 .by_address
                 .get(&address)

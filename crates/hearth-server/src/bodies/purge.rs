@@ -30,17 +30,19 @@ impl Request for HasPost {
 }
 
 impl Bodies {
-    /// The log of `group`'s that has a post, unless a majority confirms that none has. With no answer, it is `group`.
-    pub(crate) async fn log_with(&self, group: GroupId, post: EditId) -> Option<GroupId> {
-        let replicas = self.node.shard_of(&group).map(|it| self.node.replicas(it));
+    /// The log of `group`'s that has a post, or none. It is `None` if no majority answers. The catalog must be current.
+    pub(crate) async fn logs_with(&self, group: GroupId, post: EditId) -> Option<Vec<GroupId>> {
+        let Some(shard) = self.node.shard_of(&group) else {
+            return Some(Vec::new());
+        };
         let (peers, question) = (self.node.peers(), HasPost(group, post));
-        for node in replicas.unwrap_or_default() {
+        for node in self.node.replicas(shard) {
             let ask = peers.ask_within(super::fetch::NODE_WAIT, node, &question);
             if let Ok(Ok(Some(logs))) = tokio::time::timeout(super::fetch::NODE_WAIT, ask).await {
-                return logs.first().copied();
+                return Some(logs);
             }
         }
-        Some(group)
+        None
     }
 
     #[expect(

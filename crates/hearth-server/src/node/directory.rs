@@ -169,8 +169,11 @@ impl Node {
         own
     }
 
-    /// A node knows best where it is, so only the settings can overrule it.
+    /// A node knows best where it is, so only the settings can overrule it. One with an empty disk no longer knows
+    /// where it has been, which this node's catalog does.
     pub(super) fn hear_knock(&self, peer: NodeId, mut said: Addresses) {
+        let Addresses { present, former } = Addresses::of(&self.catalog(), peer);
+        said.former.extend(former.into_iter().chain([present]));
         self.directory.send_if_modified(|directory| {
             let before = directory.addresses.get(&peer).cloned();
             let is_hearsay = before.as_ref() != directory.configured.get(&peer);

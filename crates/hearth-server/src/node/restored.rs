@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use hearth_replica::ShardId;
-use hearth_replica::catalog::Heritage;
+use hearth_replica::catalog::{Heritage, Policy};
 use hearth_replica::consensus::Consensus;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub(crate) struct Restored {
     /// Whether `heritage` has the new epoch. A note of an older format has the one before it.
     #[serde(default)]
     pub(crate) has_new_epoch: bool,
+    /// The policy to adopt, if the backup had one.
+    pub(crate) policy: Option<Policy>,
 }
 
 impl Restored {
@@ -48,7 +50,7 @@ impl Restored {
         if !note.has_new_epoch {
             note.heritage.epoch = epoch_after(note.heritage.epoch as u32, own_ms()).into();
         }
-        consensus.inherit(note.heritage, flushed.clone());
+        consensus.inherit(note.heritage, note.policy, flushed.clone());
         Ok(())
     }
 

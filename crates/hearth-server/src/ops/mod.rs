@@ -18,6 +18,8 @@ mod removals;
 mod replaced;
 pub(crate) mod upgrading;
 
+pub use self::upgrading::{PARENT_UPGRADES, UPGRADE_CODE};
+
 /// Nodes or shards, as the operator is told them.
 fn list(items: impl IntoIterator<Item: ToString>) -> String {
     Vec::from_iter(items.into_iter().map(|it| it.to_string())).join(", ")

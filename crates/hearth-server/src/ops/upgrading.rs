@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fmt;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -31,7 +32,13 @@ use tokio::time::{sleep, timeout};
 use crate::node::{Node, Request};
 use crate::ops::admin::{Admin, AdminArgs, AdminClient};
 use crate::ops::list;
+use crate::{Config, api};
 
+/// A variable that tells a node to exit with [`UPGRADE_CODE`] when it is to restart. Its parent then becomes the
+/// installed program, so that all which that runs is of one release.
+pub const PARENT_UPGRADES: &str = "HEARTH_PARENT_UPGRADES";
+/// The exit code of such a node.
+pub const UPGRADE_CODE: i32 = 75;
 /// How long the installed program gets to check itself.
 const CHECK_WAIT: Duration = Duration::from_secs(30);
 /// How long a node gets to answer, beside that.
@@ -52,7 +59,7 @@ pub(crate) struct Release {
 }
 
 impl Release {
-    pub(crate) fn own() -> Self {
+    fn own() -> Self {
         Self {
             version: env!("CARGO_PKG_VERSION").into(),
             format: crate::format::FORMAT,
@@ -66,21 +73,43 @@ impl fmt::Display for Release {
     }
 }
 
+/// What `--check-upgrade` prints.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checked {
+    #[serde(flatten)]
+    release: Release,
+    /// Where the node would listen. Releases up to 0.3.0 do not say.
+    #[serde(default)]
+    listens: Vec<SocketAddr>,
+}
+
+impl Checked {
+    pub(crate) fn of(config: &Config) -> Self {
+        Self {
+            release: Release::own(),
+            listens: vec![config.listen, config.peer_listen, config.admin_listen],
+        }
+    }
+}
+
 /// The command line of a node that has a process to itself.
 pub(crate) struct Program {
     /// As it was given, so that a link is followed anew.
     path: OsString,
     args: Vec<OsString>,
+    /// The ports that it holds until it restarts.
+    ports: Vec<u16>,
     /// Told when the node is to restart.
     pub(crate) restart: Notify,
 }
 
 impl Program {
-    pub(crate) fn own() -> Self {
+    pub(crate) fn own(config: &Config) -> Self {
         let mut args = std::env::args_os();
         Self {
             path: args.next().unwrap_or_default(),
             args: args.collect(),
+            ports: Vec::from_iter(Checked::of(config).listens.iter().map(SocketAddr::port)),
             restart: Notify::new(),
         }
     }
@@ -112,17 +141,26 @@ impl Program {
             output.status,
             said.trim()
         );
-        let release: Release = serde_json::from_slice(&output.stdout)
+        let Checked { release, listens } = serde_json::from_slice(&output.stdout)
             .with_context(|| format!("{path} does not say which release it is"))?;
         ensure!(
             release.format >= crate::format::FORMAT,
             "{path} is {release}, which cannot read this node's data"
         );
+        for mut address in listens {
+            if self.ports.contains(&address.port()) {
+                address.set_port(0);
+            }
+            api::bind(address)?;
+        }
         Ok(release)
     }
 
-    /// Becomes the installed program, and so returns only if that cannot be run.
+    /// Becomes the installed program, or has its parent do so. It returns only if that cannot be run.
     pub(crate) fn execute(&self) -> anyhow::Error {
+        if std::env::var_os(PARENT_UPGRADES).is_some() {
+            std::process::exit(UPGRADE_CODE);
+        }
         let error = anyhow::Error::from(self.command().exec());
         error.context(format!("cannot restart as {}", self.path.display()))
     }

@@ -45,6 +45,33 @@ async fn a_purge_that_names_the_wrong_group_is_refused_and_the_right_one_erases(
 }
 
 #[tokio::test]
+async fn a_purge_of_a_post_that_no_replica_can_place_covers_every_log() {
+    let mut cluster =
+        Cluster::start_with(3, |layout| (layout.replicas, layout.shards) = (1, 6)).await;
+    cluster.until_at_rest(1).await;
+    let (mut client, owner) = (cluster.connect(1).await, Member::new());
+    let shards = cluster.admin(1, "/status").await["shards"].take();
+    let catalog = shards.as_array().unwrap().last().unwrap();
+    let keeper = catalog["leader"].as_u64().unwrap() as usize;
+    let mut posts = Vec::new();
+    for _ in 0..6 {
+        let group = client.found(&owner).await;
+        posts.push((group.id, client.post(&owner, group, TEXT).await.0));
+    }
+    cluster.kill(keeper % 3 + 1);
+    let admin = cluster.admin_client(keeper);
+    for (group, post) in posts {
+        (admin.post::<Value>("/orders", &Order::Purge(group, post))).unwrap();
+    }
+    let book = admin.get::<Value>("/orders/book").unwrap();
+    let mut orders = book["orders"].as_array().unwrap().iter();
+    assert!(orders.any(|it| {
+        let order = serde_json::from_value(it["order"].clone()).unwrap();
+        matches!(order, Order::Purge(GroupId::UNKNOWN, _))
+    }));
+}
+
+#[tokio::test]
 async fn a_stored_purge_erases_whatever_group_it_names() {
     let (cluster, mut client, owner, group) = setting().await;
     let (post, _) = client.post(&owner, group, TEXT).await;

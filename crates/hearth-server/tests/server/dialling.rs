@@ -49,6 +49,19 @@ async fn a_new_address_replaces_the_one_in_other_nodes_settings() {
 }
 
 #[tokio::test]
+async fn the_first_node_is_found_at_a_new_address_though_it_has_an_empty_disk() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop(1);
+    let config = cluster.configs.get_mut(&1).unwrap();
+    fs::remove_dir_all(&config.data).unwrap();
+    config.peer_listen = free_address();
+    (config.peers).insert(1, config.peer_listen.to_string());
+    cluster.start_node(1);
+    until_linked(&cluster, 1, &[2, 3]).await;
+    cluster.ready().await;
+}
+
+#[tokio::test]
 async fn a_node_is_found_at_a_new_address_though_the_catalog_has_no_majority_without_it() {
     let mut cluster = Cluster::start(3).await;
     cluster.kill(1);

@@ -3,6 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use hearth_core::GroupId;
+use hearth_server::Config;
+use hearth_server::ops::directives::{self, Order};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::disasters::{restore, restoring, start_restored};
@@ -500,4 +504,81 @@ fn a_restore_in_the_place_of_one_node_of_three_is_not_taken_for_real() {
     assert!(
         !refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("--trial")
     );
+}
+
+/// Restores the backup, with these further words. Gives what that complains of.
+fn restore_with(dev: &Dev, words: &[&str]) -> Result<(), String> {
+    let [backup, key] = ["backup", "authority/host.key"].map(|it| dev.dir().join(it));
+    let ran = restoring(dev, &backup, &key).args(words).output().unwrap();
+    let said = String::from_utf8(ran.stderr).unwrap();
+    ran.status.success().then_some(()).ok_or(said)
+}
+
+#[test]
+fn a_restore_is_refused_beside_an_old_node_that_is_frozen_or_does_not_say_whose_it_is() {
+    let mut dev = Dev::start();
+    back_up(&dev);
+    let peer = |node| Config::load(&dev.config(node)).unwrap().peer_listen;
+    let [second, third] = [peer("node-2"), peer("node-3")];
+    NODES[..2].iter().for_each(|node| dev.kill(node));
+    dev.signal("node-3", Signal::STOP);
+    let refusal = restore_with(&dev, &[]).unwrap_err();
+    assert!(refusal.contains(&third.to_string()), "{refusal}");
+
+    // Nodes up to 0.3.0 hang up on the question.
+    dev.kill("node-3");
+    let older = std::net::TcpListener::bind(second).unwrap();
+    std::thread::spawn(move || older.incoming().for_each(drop));
+    let refusal = restore_with(&dev, &[]).unwrap_err();
+    assert!(refusal.contains(&second.to_string()), "{refusal}");
+    restore_with(&dev, &["--old-nodes-stopped"]).unwrap();
+}
+
+#[test]
+fn a_restore_asks_about_a_node_that_may_have_joined_since_the_backup() {
+    let mut dev = Dev::start();
+    back_up(&dev);
+    let authority = format!("--authority={}/authority", dev.dir().display());
+    dev.order("node-1", &["token", &authority]);
+    NODES.iter().for_each(|node| dev.kill(node));
+    assert!(restore_with(&dev, &[]).unwrap_err().contains("node 4"));
+    restore_with(&dev, &["--old-nodes-stopped"]).unwrap();
+}
+
+#[test]
+fn a_restored_cluster_keeps_its_policy_unless_it_is_given_another() {
+    for (words, replicas) in [(&[][..], 5), (&["--replicas=3"], 3)] {
+        let mut dev = Dev::start();
+        dev.order("node-1", &["policy", "--replicas=5", "--replace-after=7m"]);
+        back_up(&dev);
+        NODES.iter().for_each(|node| dev.kill(node));
+        restore_with(&dev, words).unwrap();
+        start_all_restored(&mut dev);
+        let cluster = dev.look("node-1", "/cluster").unwrap();
+        let policy = serde_json::json!({"replicas": replicas, "replaceAfterS": 420});
+        assert_eq!(
+            serde_json::from_str::<Value>(&cluster).unwrap()["policy"],
+            policy
+        );
+    }
+}
+
+#[test]
+fn after_a_restore_a_purge_with_a_mistyped_group_covers_every_log() {
+    let mut dev = Dev::start();
+    back_up(&dev);
+    restore_anew(&mut dev);
+    start_all_restored(&mut dev);
+    let member = dev.members().0;
+    let post = &member.post(&member.found_with(&[]), "unlawful");
+    let config = format!(
+        "--config={}/restored/node-1/config.toml",
+        dev.dir().display()
+    );
+    let mistyped = &GroupId([7; 20]).to_string();
+    let ran = Cli::new(dev.dir()).run(&["cluster", "purge", mistyped, post, &config]);
+    assert_eq!(ran.code, 1, "{ran:?}");
+    let stored = directives::read(&dev.dir().join("restored/node-1/credentials/orders.json"));
+    let is_purge = |it: &Order| matches!(it, Order::Purge(GroupId::UNKNOWN, _));
+    assert!(stored.unwrap().iter().any(is_purge));
 }

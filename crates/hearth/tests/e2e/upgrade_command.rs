@@ -142,6 +142,12 @@ fn no_node_restarts_if_one_is_away_or_cannot_run_what_the_others_have() {
     let astray = settings.replace(r#"data = "data""#, r#"data = "elsewhere""#);
     fs::write(dev.config("node-3"), astray).unwrap();
     is_refused(&dev, "elsewhere holds no node's data");
+    let taken = dev.process("node-2").admin.clone().unwrap();
+    let crowded = settings.replace(dev.process("node-3").admin.as_ref().unwrap(), &taken);
+    fs::write(dev.config("node-3"), crowded).unwrap();
+    is_refused(&dev, &format!("cannot listen on {taken}"));
+    fs::write(dev.config("node-3"), "").unwrap();
+    is_refused(&dev, "it has no settings");
     fs::remove_file(program(&dev, "node-3")).unwrap();
     is_refused(&dev, "cannot run");
     dev.kill("node-3");

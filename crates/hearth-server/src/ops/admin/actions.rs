@@ -29,6 +29,7 @@ pub(super) const CATALOG_WAIT: Duration = Duration::from_secs(6);
 /// How far above the last known number a node can be removed. Later nodes are numbered above it, so
 /// a slip of the hand must not use the numbers up.
 const MISSED_NUMBERS: u16 = 1000;
+const NO_GROUP: &str = "the cluster has no such group";
 
 pub(super) async fn backup(State(Admin { node, .. }): State<Admin>) -> Body {
     backup::take(node)
@@ -97,26 +98,30 @@ pub(super) async fn remind(
 }
 
 pub(super) async fn order(State(admin): State<Admin>, body: Body) -> Result<Json<Extent>, Failure> {
-    let mut order = xrpc::input(body).await?;
+    let mut order: Order = xrpc::input(body).await?;
+    let mut lacks_post = false;
+    let named = order.group();
     if let Order::Purge(group, post) = order
         && !admin.node.catalog().orders().has(order)
     {
-        match admin.bodies.log_with(group, post).await {
-            Some(log) => order = Order::Purge(log, post),
-            // The first purge of a post stands, so it must not name a group that may be the wrong one.
-            None if may_return(&admin.node.catalog(), order) => {
-                order = Order::Purge(GroupId::UNKNOWN, post);
-            }
-            None => {
-                let advice = "that group has no such post, so nothing was purged; check both";
-                return Err(ProblemCode::NotFound.because(advice).into());
-            }
+        confirm_catalog(&admin.node).await?;
+        let logs = admin.bodies.logs_with(group, post).await;
+        lacks_post = logs.as_ref().is_some_and(Vec::is_empty);
+        if lacks_post && !may_return(&admin.node.catalog(), order) {
+            let advice = match admin.node.shard_of(&group) {
+                Some(_) => "that group has no such post, so nothing was purged; check both",
+                None => NO_GROUP,
+            };
+            return Err(ProblemCode::NotFound.because(advice).into());
         }
+        // The first purge of a post stands, so it names a log only if that is known to have the post.
+        let log = logs.and_then(|it| it.first().copied());
+        order = Order::Purge(log.unwrap_or(GroupId::UNKNOWN), post);
     }
     let ordered = timeout(CATALOG_WAIT, carry_out(&admin.node, order)).await;
     let mut extent = orders::spread(&admin.node, order, ordered.map_err(|_| no_majority())??).await;
-    let lacks_group = (order.group()).is_some_and(|it| admin.node.shard_of(&it).is_none());
-    extent.lacks_subject = lacks_group && may_return(&admin.node.catalog(), order);
+    let lacks_group = named.is_some_and(|it| admin.node.shard_of(&it).is_none());
+    extent.lacks_subject = (lacks_group || lacks_post) && may_return(&admin.node.catalog(), order);
     admin.backup_lag.until_orders_are_stored(&admin.node).await;
     tracing::info!(?order, "the operator gave an order");
     Ok(Json(extent))
@@ -204,8 +209,9 @@ async fn carry_out(node: &Node, order: Order) -> Result<Vec<Given>, Problem> {
     confirmed.map_err(|_| no_majority())?;
     let catalog = node.catalog();
     let is_known = |it| catalog.shard_of(&it).is_some() || catalog.orders().suspended.contains(&it);
-    if !order.group().is_none_or(is_known) && !may_return(&catalog, order) {
-        return Err(ProblemCode::NotFound.because("the cluster has no such group"));
+    let names_no_log = matches!(order, Order::Purge(GroupId::UNKNOWN, _));
+    if !(names_no_log || order.group().is_none_or(is_known) || may_return(&catalog, order)) {
+        return Err(ProblemCode::NotFound.because(NO_GROUP));
     }
     if matches!(order, Order::ReplaceKey(it) if it > node.signing_key().warrant().serial) {
         return Err(ProblemCode::NotFound.because("this node has no such key"));

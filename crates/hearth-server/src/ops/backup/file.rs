@@ -18,6 +18,7 @@ use super::Reach;
 use super::folder::Index;
 use super::older::Older;
 use super::purpose::Sites;
+use super::roster::Roster;
 use crate::files;
 use crate::format::{self, FORMAT};
 
@@ -49,8 +50,10 @@ pub(super) enum Record {
     GivenUp(ShardId),
     /// The snapshot before it has blocks that no node could read.
     Unreadable(ShardId),
-    /// The second. Formats up to 5 have none.
+    /// The second, in formats 6 to 8.
     Sites(Sites),
+    /// The second since then.
+    Roster(Roster),
 }
 
 /// Encodes records, in their order.

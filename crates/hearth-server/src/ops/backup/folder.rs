@@ -6,7 +6,7 @@
 //! | `catalog-EPOCH` | Each group's shard. It is written before an index that needs it. |
 //! | `shard-N/` | A [mirror](hearth_store::state::Mirror) of a shard |
 //! | `given-up` | The shards that the index's time does not hold for, one number a line |
-//! | `sites` | Where the nodes are. Without it a restore [asks](super::purpose) whether it is real. |
+//! | `sites` | Where the nodes are, and their policy. Without it a restore [asks](super::purpose) whether it is real. |
 //! | `pass` | Half of what it takes to [go on after a removal](super::passes) |
 //! | `orders.json` | The operator's [orders](crate::node::orders) |
 //! | `epoch-EPOCH/` | A folder like this one, with the backup of an epoch whose end was lost |
@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Reach;
 use super::file::{DAMAGED, Reader, Record, Writer, title_of};
-use super::purpose::Sites;
+use super::roster::Roster;
 use super::source::CHUNK_BYTES;
 use crate::files;
 use crate::format::FORMAT;
@@ -207,8 +207,8 @@ impl Folder {
         self.write(INDEX, &Record::Index(index.clone()))
     }
 
-    pub(super) fn write_sites(&self, sites: Sites) -> Result<()> {
-        self.write(SITES, &Record::Sites(sites))
+    pub(super) fn write_roster(&self, roster: Roster) -> Result<()> {
+        self.write(SITES, &Record::Roster(roster))
     }
 
     pub(super) fn catalog(&self, epoch: u64) -> Result<Heritage> {
@@ -362,11 +362,11 @@ impl Folder {
             serial,
             shards,
         });
-        let mut sites = self.read(SITES).ok().flatten();
+        let mut roster = self.read(SITES).ok().flatten();
         let orders = Record::Orders(self.all_orders(host)?);
         let (mut end, mut current) = ([orders, Record::End(heritage)].into_iter(), None);
         let next = move || {
-            if let Some(due) = due.take().or_else(|| sites.take()) {
+            if let Some(due) = due.take().or_else(|| roster.take()) {
                 return Ok(due);
             }
             let Some((shard, mut reading)) = current.take() else {

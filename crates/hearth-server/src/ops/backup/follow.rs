@@ -302,7 +302,7 @@ impl Follower {
             return Err(refusal(OTHER_HISTORY));
         }
         self.records
-            .put_sites(sight.sites)
+            .put_roster(sight.roster)
             .map_err(Setback::Folder)?;
         let is_seen = |shard: &u16| cluster.heads.iter().any(|it| it.1.shard.0 == *shard);
         let unseen = (0..cluster.shards).filter(|it| !is_seen(it));

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::lag::Report;
-use super::purpose::Sites;
+use super::roster::Roster;
 use super::source::{CONFIRM_WAIT, Head, Heads, Next};
 use super::take::{data_shards, given_up};
 use crate::api::xrpc::{self, Failure};
@@ -53,7 +53,7 @@ pub(super) struct Sight {
     #[serde(deserialize_with = "or_default")]
     pub(super) format: u32,
     #[serde(deserialize_with = "or_default")]
-    pub(super) sites: Sites,
+    pub(super) roster: Roster,
 }
 
 fn or_default<'de, T: Default + Deserialize<'de>, D: serde::Deserializer<'de>>(
@@ -109,7 +109,7 @@ pub(crate) async fn look(
         orders: book::digest(&node.orders.book()),
         cluster,
         format: FORMAT,
-        sites: Sites::of_cluster(&node),
+        roster: Roster::of_cluster(&node),
     }))
 }
 

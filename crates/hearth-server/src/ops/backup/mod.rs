@@ -17,6 +17,7 @@ mod purpose;
 mod reach;
 mod records;
 mod restore;
+mod roster;
 mod source;
 mod stamps;
 mod survivors;

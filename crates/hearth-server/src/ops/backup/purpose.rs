@@ -29,6 +29,9 @@ pub(crate) struct Purpose {
     /// Says that this replaces the old cluster. That needs no saying at the old cluster's loopback addresses.
     #[arg(long)]
     real: bool,
+    /// Says that every node of the old cluster has stopped for good, where the command cannot tell.
+    #[arg(long)]
+    pub(super) old_nodes_stopped: bool,
 }
 
 impl Purpose {
@@ -100,6 +103,7 @@ fn only_loopback_addresses_make_a_restore_real_unasked() {
     let unsaid = Purpose {
         trial: false,
         real: false,
+        old_nodes_stopped: false,
     };
     for (address, is_real) in [
         ("127.0.0.1:7701", true),

@@ -9,7 +9,7 @@ use hearth_core::PublicKey;
 use hearth_replica::catalog::{Heritage, OrderBook};
 
 use super::folder::{Folder, Index, Whole};
-use super::purpose::Sites;
+use super::roster::Roster;
 use super::stamps::Stamps;
 use crate::node::orders::book;
 
@@ -22,7 +22,7 @@ pub(super) struct Records {
     /// Whether their file is damaged. It stays so until they have been fetched, or a restore would find none.
     lacks_orders: bool,
     /// Where the nodes are, as this process last wrote it.
-    sites: Sites,
+    roster: Roster,
     stamps: Stamps,
 }
 
@@ -44,7 +44,7 @@ impl Records {
             catalogs: catalog.into_iter().collect(),
             orders: OrderBook::default(),
             lacks_orders: false,
-            sites: Sites::default(),
+            roster: Roster::default(),
             stamps,
         };
         if let Some(host) = records.host() {
@@ -125,11 +125,11 @@ impl Records {
         Ok(())
     }
 
-    pub(super) fn put_sites(&mut self, sites: Sites) -> Result<()> {
-        if sites != self.sites {
-            self.folder.write_sites(sites.clone())?;
+    pub(super) fn put_roster(&mut self, roster: Roster) -> Result<()> {
+        if roster != self.roster {
+            self.folder.write_roster(roster.clone())?;
             self.stamps.note(self.folder.sites_path());
-            self.sites = sites;
+            self.roster = roster;
         }
         Ok(())
     }
@@ -167,8 +167,8 @@ impl Records {
             self.put_catalog(heritage)?;
         }
         if !self.stamps.is_unchanged(&self.folder.sites_path()) {
-            let sites = std::mem::take(&mut self.sites);
-            self.put_sites(sites)?;
+            let roster = std::mem::take(&mut self.roster);
+            self.put_roster(roster)?;
         }
         if !self.lacks_orders && !self.stamps.is_unchanged(&self.folder.orders()) {
             let mut orders = book::load(&self.folder.orders(), host).unwrap_or_default();

@@ -21,6 +21,7 @@ use hearth_store::state::{Import, Store};
 use super::file::{DAMAGED, Reader, Record};
 use super::purpose::{Purpose, Sites};
 use super::reach::{self, Reach};
+use super::roster::Roster;
 use super::survivors;
 use crate::credentials::shares::nodes_from;
 use crate::credentials::signing::KeyFile;
@@ -64,7 +65,7 @@ pub(crate) fn refuse_older_data(node: &Arc<Node>) -> Result<()> {
     Ok(())
 }
 
-/// Writes the cluster into `draft`.
+/// Writes the cluster into `draft`. It keeps the old policy, but for the `replicas` that the operator names.
 #[expect(
     clippy::indexing_slicing,
     clippy::string_slice,
@@ -76,7 +77,7 @@ pub(crate) fn restore(
     purpose: &Purpose,
     earlier: &EarlierRestores,
     fate: Option<Fate>,
-    mut layout: Layout,
+    (mut layout, replicas): (Layout, Option<usize>),
     draft: &Path,
 ) -> Result<()> {
     let (mut next, recency, format): (Box<dyn FnMut() -> Result<Record>>, _, _) = if backup.is_dir()
@@ -107,13 +108,15 @@ pub(crate) fn restore(
         host_key.display()
     );
     // A backup of an earlier release does not say where its nodes were.
-    let (old_sites, mut ahead) = match next()? {
-        Record::Sites(sites) => (sites, None),
-        other => (Sites::default(), Some(other)),
-    };
+    let (mut old, mut ahead) = (Roster::default(), None);
+    match next()? {
+        Record::Roster(roster) => old = roster,
+        Record::Sites(sites) => old.sites = sites,
+        other => ahead = Some(other),
+    }
     let next = move || ahead.take().map_or_else(&mut next, Ok);
     let sites = Sites::of(layout.plan()?.nodes.values());
-    let is_trial = purpose.is_trial(&sites, &old_sites)?;
+    let is_trial = purpose.is_trial(&sites, &old.sites)?;
     // Of two restores at once, the second reads what the first has noted.
     let turn = File::open(host_key)?;
     turn.lock()?;
@@ -137,6 +140,14 @@ pub(crate) fn restore(
     let (store, _) = Store::open(data.disk.folder("state")?)?;
     let mut orders = OrderBook::default();
     let mut restored = import(next, &store, &mut orders)?;
+    restored.policy = old.policy;
+    if let Some(policy) = &mut restored.policy {
+        policy.replicas = match replicas {
+            Some(given) if layout.nodes.len() >= 3 => given,
+            // Too few nodes for the old number is no wish for fewer.
+            _ => policy.replicas.max(3),
+        };
+    }
     if restored.heritage.epoch == 1 {
         // Only a restore makes a key that replaces none, and 0.1.0 gave no order with a new key.
         orders.merge([Given::replacing_keys(backed_up)]);
@@ -186,7 +197,7 @@ pub(crate) fn restore(
         let may_fall_short = backed_up < orders.last_serial() || recency.is_some();
         if is_forgotten && (may_fall_short || fate.is_some()) {
             let known = orders.replaced_keys().map(|it| it.start).chain(serials);
-            let lone = old_sites.is_lone().then_some(backed_up);
+            let lone = old.sites.is_lone().then_some(backed_up);
             succession::presume(&mut if_safe.spared, &key, known, lone);
             notes.forget_answers();
         }
@@ -197,7 +208,10 @@ pub(crate) fn restore(
         orders.merge(ruled.map_err(anyhow::Error::msg)?);
         let in_use = orders.last_serial()..signing_key.warrant.serial;
         orders.merge([Given::on_lost_proofs(in_use, true)]);
-        survivors::ensure_none(host, &old_sites)?;
+        survivors::ensure_none(host, &old.sites, purpose.old_nodes_stopped)?;
+        if !purpose.old_nodes_stopped {
+            survivors::ensure_none_joined(&old_authority, old.last_node)?;
+        }
     }
     for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
         write_all(&holder, signing_key.share_file(node).into_iter().collect())?;
@@ -289,6 +303,7 @@ fn import(
                     heritage,
                     indexes,
                     has_new_epoch: false,
+                    policy: None,
                 });
             }
             _ => bail!(DAMAGED),

@@ -1,40 +1,83 @@
 //! Refusing a real restore while a node of the old cluster still runs.
 //!
 //! Such a node may have edits that the backup lacks, and a majority of them would go on with a second log.
+//! Only an address that takes no connection, or is another host's, shows that its node is gone.
 
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
+use hearth_client::{addresses_of, connect, first_to_answer};
 use hearth_core::PublicKey;
+use hearth_replica::NodeId;
 use tokio::time::timeout;
 
 use super::purpose::Sites;
 use crate::node::host_at;
+use crate::ops::cluster::numbers;
 
 /// How long a lost machine is given to answer.
 const PATIENCE: Duration = Duration::from_secs(5);
+const REMEDY: &str =
+    "Make sure that every old node has stopped for good, and add --old-nodes-stopped";
 
-/// Fails if a node of `host` answers at any of the `old` sites.
-pub(super) fn ensure_none(host: PublicKey, old: &Sites) -> Result<()> {
-    let answers = async |address| {
-        let said = timeout(PATIENCE, host_at(address)).await;
-        matches!(said, Ok(Ok(it)) if it == host).then_some(address)
+#[derive(Clone, Copy, PartialEq)]
+enum Found {
+    Nothing,
+    Node,
+    /// A frozen node says nothing, and one of 0.3.0 or earlier hangs up. So does a proxy in front of a dead one.
+    Unknown,
+}
+
+async fn look_at(address: &str, host: PublicKey) -> Found {
+    let listens = async {
+        let all = addresses_of(address).await?.into_iter();
+        first_to_answer(all.map(|it| connect(it, None)))
+            .await
+            .map(drop)
     };
+    match tokio::join!(
+        timeout(PATIENCE, host_at(address)),
+        timeout(PATIENCE, listens)
+    ) {
+        (Ok(Ok(said)), _) if said == host => Found::Node,
+        (Err(_) | Ok(Err(_)), Ok(Ok(()))) => Found::Unknown,
+        _ => Found::Nothing,
+    }
+}
+
+/// Fails if a node of `host` answers at any of the `old` sites, or may be there unless the operator `is_sure`.
+pub(super) fn ensure_none(host: PublicKey, old: &Sites, is_sure: bool) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     let runtime = runtime.enable_all().build()?;
-    let running = runtime.block_on(join_all(old.in_reach().map(answers)));
+    let found = runtime.block_on(join_all(old.in_reach().map(|it| look_at(it, host))));
     // A name's lookup may outlast the patience.
     runtime.shutdown_background();
-    match Vec::from_iter(running.into_iter().flatten())
-        .join(", ")
-        .as_str()
-    {
-        "" => Ok(()),
-        running => bail!(
-            "this host still has a node running at {running}, which may have more than the backup. If most \
-             of its nodes are left, add a new one in the place of each that is lost. If fewer are, see \
-             `hearth cluster recover`. To restore all the same, stop them first"
-        ),
-    }
+    let [running, unknown] = [Found::Node, Found::Unknown].map(|kind| {
+        let such = old.in_reach().zip(&found).filter(|it| *it.1 == kind);
+        Vec::from_iter(such.map(|it| it.0)).join(", ")
+    });
+    ensure!(
+        running.is_empty(),
+        "this host still has a node running at {running}, which may have more than the backup. If most \
+         of its nodes are left, add a new one in the place of each that is lost. If fewer are, see \
+         `hearth cluster recover`. To restore all the same, stop them first"
+    );
+    ensure!(
+        unknown.is_empty() || is_sure,
+        "something listens at {unknown}, which may be a node of this host that is frozen or of an earlier \
+         release. {REMEDY}"
+    );
+    Ok(())
+}
+
+/// Fails if `authority` has made a token for a later node than the backup's `last`, whose address it then lacks.
+pub(super) fn ensure_none_joined(authority: &Path, last: Option<NodeId>) -> Result<()> {
+    let invited = numbers::last(authority)?;
+    ensure!(
+        last.is_none_or(|it| it >= invited),
+        "a token was made for node {invited}, which the backup does not know of, so that node may still run. {REMEDY}"
+    );
+    Ok(())
 }

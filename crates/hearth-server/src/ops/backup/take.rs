@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::file::{Record, Writer};
-use super::purpose::Sites;
+use super::roster::Roster;
 use super::source::{CHUNK_SIZES, Next, Settle};
 use crate::node::Node;
 
@@ -65,8 +65,8 @@ impl Taking<'_> {
             shards,
         })
         .await?;
-        let sites = Sites::of_cluster(node);
-        self.send(Record::Sites(sites)).await?;
+        let roster = Roster::of_cluster(node);
+        self.send(Record::Roster(roster)).await?;
         let (mut live, given_up) = (all.clone(), given_up(node));
         live.retain(|shard| !given_up.contains(shard));
         for shard in given_up {

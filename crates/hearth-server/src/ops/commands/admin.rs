@@ -119,6 +119,26 @@ pub(crate) struct RestoreArgs {
     cluster: InitArgs,
 }
 
+impl RestoreArgs {
+    fn run(&self) -> Result<()> {
+        self.cluster.write(|layout, folder| {
+            let (file, key, fate) = (&self.file, &self.host_key, self.fate.replaced_keys);
+            let layout = (layout, self.cluster.replicas);
+            // Nothing is founded without the first node, and its folder comes last.
+            drafting::fill(folder, "authority", ensure_empty, |draft| {
+                backup::restore(file, key, &self.purpose, &self.earlier, fate, layout, draft)
+            })
+            .with_context(|| format!("cannot restore {}", file.display()))
+        })?;
+        if self.cluster.nodes.len() == 1 {
+            println!(
+                "If this is a community's node, start `hearth host` instead, which also names the founder."
+            );
+        }
+        Ok(())
+    }
+}
+
 impl Command {
     pub(crate) fn run(self) -> Result<()> {
         match self {
@@ -130,14 +150,7 @@ impl Command {
             }
             Self::Backup { file, record } => back_up(&record, &file),
             Self::Follow(args) => args.run(),
-            Self::Restore(args) => args.cluster.write(|layout, folder| {
-                let (file, key, fate) = (&args.file, &args.host_key, args.fate.replaced_keys);
-                // Nothing is founded without the first node, and its folder comes last.
-                drafting::fill(folder, "authority", ensure_empty, |draft| {
-                    backup::restore(file, key, &args.purpose, &args.earlier, fate, layout, draft)
-                })
-                .with_context(|| format!("cannot restore {}", file.display()))
-            }),
+            Self::Restore(args) => args.run(),
             Self::Recover(args) => args.run(),
             Self::Upgrade(args) => args.run(),
             Self::Found(node) => crate::ops::founding::run(&node),

@@ -397,7 +397,11 @@ fn troubles(overview: &Overview) -> String {
             overview.disputed,
             "waiting, since no majority of their replicas has reached the same results",
         ),
-        (overview.short, "short of replicas"),
+        // A lone node has all the replicas that it can.
+        (
+            overview.short * usize::from(overview.nodes.len() > 1),
+            "short of replicas",
+        ),
         (overview.moving, "moving"),
     ];
     let counts = counts.iter().filter(|(count, _)| *count > 0);

@@ -21,7 +21,7 @@ use crate::node::upgrade;
 use crate::ops::cluster::{Addresses, Layout};
 use crate::ops::commands::overrides::Overrides;
 use crate::ops::drafting;
-use crate::ops::upgrading::{Program, Release};
+use crate::ops::upgrading::{Checked, Program};
 use crate::{Config, Server, Tls};
 
 /// How clients' connections are secured.
@@ -101,7 +101,7 @@ impl ServerArgs {
                     "{} holds no node's data that this program reads; check the setting `data`",
                     config.data.display()
                 );
-                println!("{}", serde_json::to_string(&Release::own())?);
+                println!("{}", serde_json::to_string(&Checked::of(&config))?);
             } else {
                 runtime.block_on(upgrade::check(&config))?;
                 print!("{}", toml::to_string_pretty(&config)?);
@@ -116,7 +116,7 @@ impl ServerArgs {
                 _ = interrupt.recv() => return Ok(()),
                 safe = upgrade::until_safe(&config) => safe?,
             }
-            let program = Arc::new(Program::own());
+            let program = Arc::new(Program::own(&config));
             let mut server = Server::start_in(config, Some(program.clone()))?;
             tokio::select! {
                 _ = terminate.recv() => {}
