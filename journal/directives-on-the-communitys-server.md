@@ -30,4 +30,4 @@ A member still sees their own posts that wait for the resumption.
 - A backup of the accounts that was made before a purge still has the text. A server that is restored from it erases that at its start.
 - The personal server obeys about a quarter of a second after the node, and the command does not wait for it.
 - It knows only what the community's own node knows. That node hears of a directive which was given while it was down when it is back.
-- `hearth home`, run by hand on that folder, is a member's own server.
+- `hearth home`, run by hand on that folder, was a member's own server [until it remembered the file](bugs/home-by-hand-obeys-no-directive.md).

@@ -55,7 +55,7 @@ mod views;
 mod web;
 mod writes;
 
-pub use backup::restore;
+pub use backup::{restore, wipe};
 pub use client::{Client, Follower};
 pub use driver::ReadDirectives;
 pub use error::Error;

@@ -250,9 +250,14 @@ async fn write(State(app): State<Arc<App>>, request: Request) -> Result<Response
 
 async fn back_up(State(app): State<Arc<App>>, request: Request) -> Result<Response, Error> {
     parse::<BackUp>(request).await?;
-    let bytes = to_its_end(crate::backup::make(app.db.clone(), app.folder.clone())).await?;
+    let made = to_its_end(async move {
+        app.owning.catch_up_now().await?;
+        crate::backup::make(app.db.clone(), app.folder.clone()).await
+    });
+    let (behind, bytes) = made.await?;
     let kind = [(header::CONTENT_TYPE, "application/octet-stream")];
-    Ok((kind, Body::from_stream(bytes)).into_response())
+    let behind = [(crate::api::BEHIND_HEADER, behind.to_string())];
+    Ok((kind, behind, Body::from_stream(bytes)).into_response())
 }
 
 fn path<M: Method>() -> String {

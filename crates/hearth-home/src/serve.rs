@@ -65,7 +65,8 @@ pub struct HomeArgs {
     /// How many pages a view keeps that nobody has lately asked for. Tests make it small
     #[arg(long, hide = true, value_name = "N")]
     view_pages: Option<usize>,
-    /// The file in which a node keeps the directives that bind this server too. `hearth host` gives it
+    /// The file in which a node keeps the directives that bind this server too. `hearth host` gives it, and it
+    /// is remembered
     #[arg(long, hide = true, value_name = "FILE")]
     directives: Option<PathBuf>,
     #[command(flatten)]
@@ -89,8 +90,7 @@ impl HomeArgs {
         let db = Database::open(&folder.database()).with_context(cannot)?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(THREADS).enable_all().build()?;
-        let directives = (self.directives.clone()).map(|it| DirectiveFile::new(it, read));
-        let served = runtime.block_on(self.serve(&folder, db.clone(), directives));
+        let served = runtime.block_on(self.serve(&folder, db.clone(), read));
         runtime.block_on(db.halt());
         // A task that is rendering a page outlives a runtime's shutdown, and its next timer would panic.
         // So the tasks, and the claim on the folder, end with the process.
@@ -99,12 +99,8 @@ impl HomeArgs {
     }
 
     #[expect(clippy::indexing_slicing, reason = "there is a listener")]
-    async fn serve(
-        self,
-        folder: &Folder,
-        db: Database,
-        mut directives: Option<DirectiveFile>,
-    ) -> Result<()> {
+    async fn serve(self, folder: &Folder, db: Database, read: ReadDirectives) -> Result<()> {
+        let mut directives = DirectiveFile::find(&db, self.directives.as_deref(), read).await?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let listening = web::listen(self.listen, folder.last_contact()).await;

@@ -3,7 +3,11 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-/// Asks for a backup of every member, with their keys. The reply is the file's bytes, and not JSON.
+/// The header of a backup that counts the members whose texts it may lack.
+pub(crate) const BEHIND_HEADER: &str = "hearth-behind";
+
+/// Asks for a backup of every member, with their keys. The reply is the file's bytes, and not JSON. Its header
+/// `Hearth-Behind` counts the members who could not yet fetch their posts from the host, and whose texts it may lack.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct BackUp {}
 

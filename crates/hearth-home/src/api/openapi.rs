@@ -117,3 +117,19 @@ fn the_openapi_file_describes_the_methods_as_they_are() {
         "docs/openapi.json is out of date; run this test with WRITE_OPENAPI=1"
     );
 }
+
+/// The specification allows those, but generators of clients refuse the whole file for one.
+#[test]
+fn no_schema_in_the_openapi_file_is_a_bare_boolean() {
+    let mut rest: Vec<Value> = vec![serde_json::from_slice(&std::fs::read(FILE).unwrap()).unwrap()];
+    while let Some(value) = rest.pop() {
+        let fields = value["properties"].as_object().into_iter().flatten();
+        let is_bare = fields.map(|it| it.1).any(Value::is_boolean);
+        assert!(!is_bare && !value["items"].is_boolean(), "{value}");
+        match value {
+            Value::Array(items) => rest.extend(items),
+            Value::Object(fields) => rest.extend(fields.into_values()),
+            _ => {}
+        }
+    }
+}

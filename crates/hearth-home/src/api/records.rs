@@ -75,7 +75,7 @@ pub enum Item {
     /// that it was written behind. `proofs` are the host's of its verdict, unless an earlier line has them. `text` is only for people to read.
     Edit {
         run: Blob,
-        #[schemars(with = "Option<serde_json::Value>")]
+        #[schemars(with = "Option<serde_json::Map<String, serde_json::Value>>")]
         verdict: Option<Verdict>,
         refusal: Option<String>,
         body: Option<Blob>,
@@ -89,7 +89,7 @@ pub enum Item {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         guards: Vec<EditId>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        #[schemars(with = "Vec<serde_json::Value>")]
+        #[schemars(with = "Vec<serde_json::Map<String, serde_json::Value>>")]
         proofs: Vec<Signed<Attestation>>,
         text: Option<String>,
     },

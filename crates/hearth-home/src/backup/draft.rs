@@ -3,10 +3,14 @@
 //! It holds texts, and no retraction reaches it. So it is overwritten before it is removed.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::folder::private;
+
+/// SQLite's page, and the usual block of a file system.
+const BLOCK_BYTES: usize = 4096;
 
 /// It is erased when it is dropped, unless it was kept.
 pub(super) struct Draft {
@@ -42,11 +46,39 @@ impl Drop for Draft {
 
 /// Erases the draft at `path`, if there is one.
 pub(crate) fn erase_draft(path: &Path) -> io::Result<()> {
-    let mut file = match OpenOptions::new().write(true).open(path) {
+    let file = match OpenOptions::new().read(true).write(true).open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         opened => opened?,
     };
-    let mut zeros = io::repeat(0).take(file.metadata()?.len());
-    let overwritten = io::copy(&mut zeros, &mut file).and_then(|_| file.sync_data());
+    let overwritten = wipe(&file);
     fs::remove_file(path).and(overwritten)
+}
+
+/// Overwrites all that a file holds with zeros, durably, and goes on past a failure. It leaves out the file's holes,
+/// since filling one needs room that a full disk does not have.
+pub fn wipe(file: &File) -> io::Result<()> {
+    let (length, mut outcome) = (file.metadata()?.len(), Ok(()));
+    let mut block = Vec::new();
+    for at in (0..length).step_by(BLOCK_BYTES) {
+        block.resize(BLOCK_BYTES.min((length - at) as usize), 0);
+        if file.read_exact_at(&mut block, at).is_err() || block.iter().any(|it| *it != 0) {
+            block.fill(0);
+            outcome = outcome.and(file.write_all_at(&block, at));
+        }
+    }
+    outcome.and(file.sync_data())
+}
+
+#[test]
+fn a_draft_with_holes_is_erased_without_taking_more_room() {
+    use std::os::unix::fs::MetadataExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let draft = Draft::create(folder.path().join("draft")).unwrap();
+    draft.file().write_all_at(b"a text", 1 << 20).unwrap();
+    let (left, mut bytes) = (draft.file().try_clone().unwrap(), [1; 6]);
+    drop(draft);
+    left.read_exact_at(&mut bytes, 1 << 20).unwrap();
+    assert_eq!(bytes, [0; 6]);
+    assert!(left.metadata().unwrap().blocks() * 512 < 1 << 19);
 }

@@ -22,6 +22,7 @@ use tokio::task::spawn_blocking;
 
 use self::draft::Draft;
 pub(crate) use self::draft::erase_draft;
+pub use self::draft::wipe;
 pub(crate) use self::file::copy_checked;
 use crate::Error;
 use crate::api::{Done, NoteBackup};
@@ -36,11 +37,12 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// A reader who takes nothing for this long is given up, since retractions do not reach the copy that waits for it.
 const READER_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The bytes of a new backup. It is as of the moment at which the copy was complete.
+/// The bytes of a new backup, after the number of its members who had yet to fetch their posts from the host. It is
+/// as of the moment at which the copy was complete.
 pub(crate) async fn make(
     db: Database,
     folder: Folder,
-) -> Result<impl Stream<Item = io::Result<Bytes>>, Error> {
+) -> Result<(u64, impl Stream<Item = io::Result<Bytes>>), Error> {
     static TURN: Mutex<()> = Mutex::const_new(());
     let turn = TURN.lock().await;
     let needed = db.read(census::take).await?.bytes + SPARE_BYTES;
@@ -55,9 +57,9 @@ pub(crate) async fn make(
     db.copy_to(folder.draft()).await?;
     // A member's keys reach the disk before the member does, so those of all in the copy are there.
     let needed = Vec::from_iter(db.read(members::all).await?.iter().map(|it| it.device));
-    let (draft, seeds) = blocking(move || {
-        copies::strip(&folder.draft())?;
-        Ok((draft, KeyFiles(folder.keys()).all(&needed)?))
+    let (draft, behind, seeds) = blocking(move || {
+        let behind = copies::strip(&folder.draft())?;
+        Ok((draft, behind, KeyFiles(folder.keys()).all(&needed)?))
     })
     .await?;
 
@@ -68,9 +70,8 @@ pub(crate) async fn make(
         // The reader's stream ends only once the copy is erased.
         drop((draft, turn));
     });
-    Ok(stream::poll_fn(move |cx| {
-        chunks.poll_recv(cx).map(|it| it.map(Ok))
-    }))
+    let bytes = stream::poll_fn(move |cx| chunks.poll_recv(cx).map(|it| it.map(Ok)));
+    Ok((behind, bytes))
 }
 
 /// Notes that a backup is stored. Only whoever took it can know.

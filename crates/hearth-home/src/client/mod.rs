@@ -15,8 +15,8 @@ use ureq::SendBody;
 pub use self::follower::Follower;
 use crate::Error;
 use crate::api::{
-    EditState, Follow, GetStatus, LocateLog, MEMBER_HEADER, Method, Resend, Settle, Status, Write,
-    WriteOnce, Written,
+    BEHIND_HEADER, BackUp, EditState, Follow, GetStatus, LocateLog, MEMBER_HEADER, Method, Resend,
+    Settle, Status, Write, WriteOnce, Written,
 };
 use crate::folder::{Contact, Folder};
 use crate::keys::KeyFiles;
@@ -35,7 +35,7 @@ const CHECK_PATIENCE: Duration = Duration::from_secs(90);
 const UNSTORED: &str = "the personal server stopped before it had stored the edit; start it, and repeat \
     the command";
 
-type Reply = Box<dyn BufRead + Send>;
+type Reply = ureq::http::Response<Box<dyn BufRead + Send>>;
 
 /// Talks to the personal server that runs in one folder.
 #[derive(Clone)]
@@ -181,13 +181,18 @@ impl Client {
 
     /// Follows a group until the stream ends.
     pub fn follow(&self, request: &Follow) -> Result<Follower, Error> {
-        Follower::new(self.clone(), self.send(request)?, request)
+        Follower::new(self.clone(), self.send(request)?.into_body(), request)
     }
 
-    /// Writes a backup of the whole server to `out`, and fails unless that is whole.
-    pub fn back_up(&self, out: impl io::Write) -> Result<(), Error> {
-        let copied = crate::backup::copy_checked(self.send(&crate::api::BackUp {})?, out);
-        copied.map_err(|error| Error::Unavailable(error.to_string()))
+    /// Writes a backup of the whole server to `out`, and fails unless that is whole. Returns the number of members
+    /// who could not yet fetch their posts from the host, and whose texts it may lack.
+    pub fn back_up(&self, out: impl io::Write) -> Result<u64, Error> {
+        let reply = self.send(&BackUp {})?;
+        let behind = reply.headers().get(BEHIND_HEADER);
+        let behind = behind.and_then(|it| it.to_str().ok()?.parse().ok());
+        let copied = crate::backup::copy_checked(reply.into_body(), out);
+        copied.map_err(|error| Error::Unavailable(error.to_string()))?;
+        Ok(behind.unwrap_or(0))
     }
 
     /// What it takes to download a group's whole log straight from its host, as the member.
@@ -234,12 +239,11 @@ impl Client {
         }
         let mut body = StillThere(self).chain(body);
         let response = call.send(SendBody::from_reader(&mut body)).map_err(lost)?;
-        let accepted = response.status().is_success();
-        let reader = BufReader::new(response.into_body().into_reader());
-        if !accepted {
-            return Err(serde_json::from_reader(reader).unwrap_or_else(lost));
+        let reply: Reply = response.map(|it| Box::new(BufReader::new(it.into_reader())) as _);
+        if !reply.status().is_success() {
+            return Err(serde_json::from_reader(reply.into_body()).unwrap_or_else(lost));
         }
-        Ok(Box::new(reader))
+        Ok(reply)
     }
 }
 
@@ -248,9 +252,9 @@ fn encode(request: &impl Method) -> Vec<u8> {
     serde_json::to_vec(request).expect("plain data")
 }
 
-fn decode<T: DeserializeOwned>(mut reply: Reply) -> Result<T, Error> {
+fn decode<T: DeserializeOwned>(reply: Reply) -> Result<T, Error> {
     let mut bytes = Vec::new();
-    reply.read_to_end(&mut bytes).map_err(lost)?;
+    reply.into_body().read_to_end(&mut bytes).map_err(lost)?;
     serde_json::from_slice(&bytes).map_err(lost)
 }
 

@@ -9,12 +9,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hearth_client::Directives;
 
 use super::Driver;
 use crate::link::{Link, News};
-use crate::store::directives;
+use crate::store::{Database, directives, settings};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
@@ -32,13 +32,33 @@ pub(crate) struct DirectiveFile {
 }
 
 impl DirectiveFile {
-    pub(crate) fn new(path: PathBuf, read: ReadDirectives) -> Self {
-        Self {
+    /// The one that is `given`, or else the one that was given last. So neither a start by hand nor a restore frees a
+    /// server from its directives, and it does not start while they are unknown.
+    pub(crate) async fn find(
+        db: &Database,
+        given: Option<&Path>,
+        read: ReadDirectives,
+    ) -> Result<Option<Self>> {
+        let remembered = db.read(settings::directives).await?;
+        let given = given.map(std::path::absolute).transpose()?;
+        match (given.clone(), &remembered) {
+            (Some(new), old) if old.as_ref() != Some(&new) => {
+                (db.write_urgently(move |db| settings::set_directives(db, &new))).await?;
+            }
+            (None, Some(path)) => ensure!(
+                path.parent().is_some_and(Path::exists),
+                "this is a community's personal server, and the node whose purges and suspensions it obeys is not \
+                 at {}; start it with `hearth host`, or give that file's new place with --directives",
+                path.display()
+            ),
+            _ => {}
+        }
+        Ok(given.or(remembered).map(|path| Self {
             path,
             read,
             version: None,
             directives: None,
-        }
+        }))
     }
 
     /// They are the same allocation for as long as the file stays the same.

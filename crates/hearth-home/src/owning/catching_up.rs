@@ -9,17 +9,25 @@ use futures_util::{StreamExt, stream};
 use hearth_client::home::SWEEPS_AT_ONCE;
 use hearth_core::backoff::Backoff;
 use hearth_core::{Did, GroupId, PublicKey};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::Owning;
 use crate::Error;
 use crate::api::FetchRecords;
+use crate::link::Link;
 use crate::members::Member;
 use crate::store::{gaps, restored, rooms};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
 /// The pause after a member's try has failed.
 const PAUSE: Backoff = Backoff::new(1_000, 600_000);
+
+/// How long a backup waits for a server that has just started to reach its host.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Held during a pass through the list.
+static TURN: Mutex<()> = Mutex::const_new(());
 
 /// When each key that has had a failure is tried next, and how many it has had. A member with a new key begins anew.
 type Setbacks = HashMap<PublicKey, (Instant, u32)>;
@@ -38,8 +46,26 @@ impl Owning {
         }
     }
 
+    /// Gives everyone on the list a try now, if the host is in reach. Until then only the host's cache has what
+    /// they have posted elsewhere, and no backup of the host holds texts.
+    pub(crate) async fn catch_up_now(&self) -> Result<(), Error> {
+        if self.db.read(restored::count_behind).await? == 0 {
+            return Ok(());
+        }
+        let is_in_reach = |link: &mut Link| match link.trouble() {
+            None => Some(true),
+            Some(_) => link.has_failed_to_connect().then_some(false),
+        };
+        let deadline = Instant::now() + CONNECT_PATIENCE;
+        match self.link.until(deadline, is_in_reach).await {
+            Some(true) => self.catch_up_all(&mut Setbacks::new()).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Everyone's retractions come before anyone's fetch, which can take long.
     async fn catch_up_all(&self, setbacks: &mut Setbacks) -> Result<(), Error> {
+        let _turn = TURN.lock().await;
         let (listed, now) = (self.db.read(restored::catching_up).await?, Instant::now());
         let resident = |did: &Did| self.members.roster.read().get(did.as_str()).cloned();
         let key = |member: &Member| member.device.key.public();

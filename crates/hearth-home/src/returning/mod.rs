@@ -196,9 +196,14 @@ impl Returner {
             self.link.lock_in(epoch)?.returns.rest(pair, &awaited);
         }
         // The host may have refused this device only for want of what it has now been told.
-        let mut link = self.link.lock_in(epoch)?;
-        if link.awaits(pair).is_some() {
-            link.ask(pair.0, pair.1);
+        let refused = {
+            let mut link = self.link.lock_in(epoch)?;
+            let asked = link.awaits(pair).map(|_| link.ask(pair.0, pair.1));
+            asked.and(link.devices.get(&pair.1).cloned())
+        };
+        // A view that is followed with another member's pass asks nothing about this one.
+        if let Some(device) = refused {
+            self.driver.check_standing(&device, pair.0).await;
         }
         Ok(())
     }

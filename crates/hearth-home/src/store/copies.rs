@@ -44,8 +44,9 @@ pub(super) fn make(
     }
 }
 
-/// Erases from the copy at `path` all that a backup must not hold.
-pub(crate) fn strip(path: &Path) -> Result<(), Error> {
+/// Erases from the copy at `path` all that a backup must not hold. Says how many of its members are
+/// [behind](restored::count_behind).
+pub(crate) fn strip(path: &Path) -> Result<u64, Error> {
     let db = open(path)?;
     db.execute_batch("BEGIN")?;
     for table in FOREIGN_TEXTS {
@@ -56,7 +57,8 @@ pub(crate) fn strip(path: &Path) -> Result<(), Error> {
         )?;
     }
     db.execute_batch(REVOCABLE)?;
-    Ok(db.execute_batch("COMMIT")?)
+    db.execute_batch("COMMIT")?;
+    restored::count_behind(&db)
 }
 
 /// Readies a backup's copy for a server, and says how many members it has. Unless it is `trusted`, their texts

@@ -4,10 +4,12 @@
 //! member's retractions in that group. It does not merely find nothing, since callers take that for an erasure, and
 //! would send an edit or write an export without its text. Queued posts wait as [textless](super::textless) ones do.
 
+use std::collections::HashSet;
+
 use hearth_core::{Did, GroupId, PostUri};
 use rusqlite::Connection;
 
-use super::{did, execute, rows};
+use super::{did, execute, members, rows};
 use crate::Error;
 
 /// Marks every post and every member.
@@ -63,6 +65,13 @@ pub(crate) fn catching_up(db: &Connection) -> Result<Vec<Did>, Error> {
     rows(db, "SELECT member FROM catching_up", [], |row| {
         did(row, "member")
     })
+}
+
+/// How many of those still live here, and so may have posts of which no personal server has the text.
+pub(crate) fn count_behind(db: &Connection) -> Result<u64, Error> {
+    let departed = HashSet::<Did>::from_iter(members::departed(db)?);
+    let behind = catching_up(db)?.into_iter();
+    Ok(behind.filter(|it| !departed.contains(it)).count() as u64)
 }
 
 /// Has a member's groups and posts fetched from the host.

@@ -1,5 +1,8 @@
 //! What the server remembers of its host, and whose recovery phrase it has shown.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hearth_client::{GRACE_MS, Grace, Network, Vetting, now_ms};
@@ -114,6 +117,19 @@ pub(crate) fn host(db: &Connection) -> Result<Host, Error> {
 pub(crate) fn set_host(db: &Connection, host: &Host) -> Result<(), Error> {
     let value = serde_json::to_string(host).expect("plain data");
     execute(db, "REPLACE INTO settings VALUES ('host', ?)", [value]).map(drop)
+}
+
+/// The file whose directives bind this server, if it was ever given one.
+pub(crate) fn directives(db: &Connection) -> Result<Option<PathBuf>, Error> {
+    let sql = "SELECT value FROM settings WHERE name = 'directives'";
+    let mut found = rows(db, sql, [], |row| Ok(OsString::from_vec(row.get(0)?)))?;
+    Ok(found.pop().map(PathBuf::from))
+}
+
+/// Remembers that file.
+pub(crate) fn set_directives(db: &Connection, file: &Path) -> Result<(), Error> {
+    let sql = "REPLACE INTO settings VALUES ('directives', ?)";
+    execute(db, sql, [file.as_os_str().as_bytes()]).map(drop)
 }
 
 /// The root key's word for some of a member's devices that was last stored.

@@ -82,8 +82,11 @@ impl Views {
         if let Ok(id) = text.parse() {
             return Ok(id);
         }
+        // A group that waits for something after a loss does not say where its member stands.
+        let is_awaiting = |group| self.link.lock().awaits((group, member.did)).is_some();
         let is_rival = |it: &GroupSummary| {
-            it.name.is_none() && it.standing.is_some_and(|it| rival.contains(&it))
+            it.name.is_none()
+                && (it.standing).map_or_else(|| is_awaiting(it.group), |it| rival.contains(&it))
         };
         let mut groups = self.named_groups(member).await?;
         let unseen = (groups.iter())

@@ -41,8 +41,14 @@ impl Command {
                     "{path} exists, and a backup never replaces a file; give a new name"
                 );
                 let (home, began) = (options.client()?, Instant::now());
-                new_file(&file, |out| anyhow::Ok(home.back_up(out)?))
+                let behind = new_file(&file, |out| anyhow::Ok(home.back_up(out)?))
                     .with_context(|| format!("cannot back up into {path}"))?;
+                ensure!(
+                    behind == 0,
+                    "{path} is written, but may lack posts, since {behind} account(s) have yet to fetch theirs \
+                     from the host. The server's log says why. Keep your earlier backups, and take another once \
+                     the host gives those texts"
+                );
                 let age_ms = began.elapsed().as_millis() as u64;
                 home.call(&NoteBackup { age_ms }).with_context(|| {
                     format!("{path} is whole, but the server's metrics do not count it")

@@ -180,6 +180,7 @@ fn a_key_that_was_revoked_after_the_backup_stays_so_and_holds_up_no_other_member
     );
     a.post(group, "goes on");
     a.ok(&["flush"]);
+    a.ok(&["backup", &format!("{}.next", dev.accounts_file())]);
 }
 
 #[test]
@@ -303,5 +304,30 @@ fn the_metrics_tell_of_the_host_the_outbox_and_the_last_backup() {
             get("/metrics").contains(&format!("\nhearth_home_{line}")),
             "{line}"
         );
+    }
+}
+
+#[test]
+fn a_backup_of_a_server_that_is_catching_up_has_the_posts_that_only_the_host_had_or_fails() {
+    let mut dev = Dev::start();
+    let a = dev.members().0;
+    let guests = Vec::from_iter((0..8).map(|it| a.housemate(&format!("guest-{it}"))));
+    let group = &a.found_with(&Vec::from_iter(&guests));
+    dev.back_up_accounts();
+    let text = |guest| format!("since the backup, by guest {guest}");
+    for (number, guest) in guests.iter().enumerate() {
+        guest.post(group, &text(number));
+    }
+    dev.lose_and_restore(&[]);
+    dev.restart_offline(HOME);
+    let [early, next] = ["early", "next"].map(|it| format!("{}/{it}", dev.dir().display()));
+    assert!(a.fails(&["backup", &early]).contains("9 account(s)"));
+    let copy = Cli::new(&dev.dir().join("copy"));
+    assert_eq!(copy.ok(&["restore", &early])["members"], 9);
+
+    dev.go_online(HOME);
+    a.ok(&["backup", &next]);
+    for number in 0..guests.len() {
+        assert!(!dev.files_holding("next", &text(number)).is_empty());
     }
 }
