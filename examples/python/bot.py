@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Replies "pong" to every "!ping" in a group, and welcomes whoever joins.
 
-Usage: HEARTH_TOKEN=TOKEN bot.py http://ADDRESS GROUP. See docs/local-api.md.
+Usage: HEARTH_TOKEN=TOKEN bot.py URL GROUP. See docs/local-api.md.
 """
 
 import json

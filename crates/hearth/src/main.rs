@@ -97,7 +97,7 @@ impl Command {
         let done = |()| ExitCode::SUCCESS;
         match self {
             Self::Dev(args) => args.run().map(done),
-            Self::Host(args) => args.run().map(done),
+            Self::Host(args) => args.run(Cli::command()).map(done),
             Self::Home(args) => {
                 hearth_server::raise_descriptor_limit();
                 args.run(&options.home()?, host::read_directives).map(done)

@@ -2,7 +2,8 @@
 //!
 //! The authority checks the domain by a TLS handshake on the HTTPS port itself (RFC 8737), so no other port is needed.
 //! Authorities shut out those who ask too often. So a failure never ends this process, which a supervisor would
-//! start again at once, and a wrong clock cannot make a new certificate look due.
+//! start again at once, and a wrong clock cannot make a new certificate look due. Nor is one that was issued ever
+//! ordered again because it could not be fetched or stored.
 
 use std::convert::Infallible;
 use std::fs;
@@ -15,13 +16,14 @@ use anyhow::{Context, Result, bail, ensure};
 use hearth_client::{certificates_in, tls_provider};
 use hearth_core::Hash;
 use hearth_core::backoff::Backoff;
-use hearth_server::Tls;
 use hyper::Uri;
 use instant_acme::{
     Account, AuthorizationStatus, ChallengeType, Identifier, NewAccount, NewOrder, Order,
-    OrderStatus, RetryPolicy,
+    OrderStatus, Problem, RetryPolicy,
 };
-use rcgen::{CertificateParams, CustomExtension, KeyPair};
+use rcgen::{
+    CertificateParams, CustomExtension, DistinguishedName, KeyPair, PKCS_ECDSA_P384_SHA384,
+};
 use rustls::ServerConfig;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
@@ -36,6 +38,10 @@ use crate::new_file::replace_file;
 pub(super) const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
 /// The pause after a failure. Let's Encrypt allows five failures an hour.
 const PAUSE: Backoff = Backoff::new(120_000, 3_600_000);
+/// The longest that an authority can ask for.
+const LONGEST_PAUSE: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The pause after a certificate could not be stored.
+const STORING_PAUSE: Backoff = Backoff::new(1_000, 60_000);
 const ORDER_PATIENCE: Duration = Duration::from_secs(300);
 const POLLING: RetryPolicy = RetryPolicy::new().timeout(Duration::from_secs(120));
 /// How often the date is looked at, since it may leap.
@@ -54,6 +60,31 @@ pub(super) struct Acme {
 struct Renewal {
     due: SystemTime,
     third: Duration,
+}
+
+impl Renewal {
+    /// The wait until then. A certificate that was `obtained` by this process serves for a third at least, unless the
+    /// date has been put back by as much.
+    fn left(&self, obtained: Option<SystemTime>, now: SystemTime) -> Duration {
+        let age = obtained.map(|it| now.duration_since(it).unwrap_or_else(|it| it.duration()));
+        let least = age.map_or(Duration::ZERO, |it| self.third.saturating_sub(it));
+        self.due.duration_since(now).unwrap_or_default().max(least)
+    }
+
+    /// It goes by the date, since the clock of timers stops while the machine sleeps.
+    async fn until_due(&self, obtained: Option<SystemTime>) {
+        while let left = self.left(obtained, SystemTime::now())
+            && !left.is_zero()
+        {
+            sleep(left.min(LOOK_PERIOD)).await;
+        }
+    }
+}
+
+/// An order whose domain is proved, with its key. The authority may have issued its certificate.
+struct Proved {
+    order: Order,
+    key: KeyPair,
 }
 
 impl Acme {
@@ -82,44 +113,19 @@ impl Acme {
     }
 
     pub(super) async fn keep_renewing(&self, certificates: &Certificates) -> Infallible {
-        let mut due = SystemTime::UNIX_EPOCH;
-        match self.show(certificates) {
-            Ok(renewal) => due = renewal.due,
+        let stored = || show(&fs::read(self.file())?, certificates);
+        match stored().with_context(|| format!("cannot use {}", self.file().display())) {
+            Ok(renewal) => renewal.until_due(None).await,
             Err(error) if self.file().exists() => tracing::error!("{error:#}"),
             Err(_) => {}
         }
-        let mut setbacks = 0;
         loop {
-            while let Ok(left) = due.duration_since(SystemTime::now()) {
-                sleep(left.min(LOOK_PERIOD)).await;
-            }
-            let (name, directory) = (&self.name, &self.directory);
-            tracing::info!("asking {directory} for a certificate for {name}");
-            let renewed = async {
-                let pem = timeout(ORDER_PATIENCE, self.order(certificates)).await;
-                let pem = pem.context("the authority has not answered in time")??;
-                renewal_of(pem.as_bytes())?;
-                replace_file(&self.file(), pem.as_bytes())?;
-                self.show(certificates)
-            };
-            let renewed = renewed.await;
-            certificates.challenge.send_replace(None);
-            match renewed {
-                Ok(renewal) => {
-                    tracing::info!("{name} has a new certificate");
-                    (due, setbacks) = (renewal.due, 0);
-                    sleep(renewal.third).await;
-                }
-                Err(error) => {
-                    let pause = Duration::from_millis(PAUSE.ms(setbacks));
-                    setbacks += 1;
-                    tracing::error!(
-                        "cannot get a certificate: {error:#}; check that port 443 of {name} leads to this \
-                         program. The next try is in {}",
-                        humantime::format_duration(pause)
-                    );
-                    sleep(pause).await;
-                }
+            let (pem, renewal) = self.obtain(certificates).await;
+            tracing::info!("{} has a new certificate", self.name);
+            tokio::select! {
+                biased;
+                never = self.keep_stored(&pem) => match never {},
+                () = renewal.until_due(Some(SystemTime::now())) => {}
             }
         }
     }
@@ -129,14 +135,106 @@ impl Acme {
         self.folder.join(format!("{}.pem", self.name))
     }
 
-    fn show(&self, certificates: &Certificates) -> Result<Renewal> {
-        let (certificate, key) = (self.file(), self.file());
-        certificates.show(&Tls { certificate, key })?;
-        renewal_of(&fs::read(self.file())?)
+    async fn keep_stored(&self, pem: &str) -> Infallible {
+        let mut setbacks = 0;
+        while let Err(error) = replace_file(&self.file(), pem.as_bytes()) {
+            if setbacks == 0 {
+                let path = self.file();
+                tracing::error!(
+                    "cannot store the certificate in {}: {error}; mend that before you restart, since it is \
+                     shown from memory until then",
+                    path.display()
+                );
+            }
+            sleep(Duration::from_millis(STORING_PAUSE.ms(setbacks))).await;
+            setbacks += 1;
+        }
+        std::future::pending().await
     }
 
-    /// Gives a new key and its chain.
-    async fn order(&self, certificates: &Certificates) -> Result<String> {
+    /// Asks until there is a new certificate, and shows it.
+    async fn obtain(&self, certificates: &Certificates) -> (String, Renewal) {
+        let (mut setbacks, mut proved) = (0, None);
+        let (name, directory) = (&self.name, &self.directory);
+        if let Some(pause) = self.noted_pause() {
+            wait(pause, "the authority has asked for a pause").await;
+        }
+        loop {
+            tracing::info!("asking {directory} for a certificate for {name}");
+            let fetched = timeout(ORDER_PATIENCE, self.fetch(&mut proved, certificates)).await;
+            certificates.challenge.send_replace(None);
+            let fetched = fetched.context("the authority has not answered in time");
+            let shown = |pem: String| show(pem.as_bytes(), certificates).map(|it| (pem, it));
+            let error = match fetched.flatten().and_then(shown) {
+                Ok(obtained) => return obtained,
+                Err(error) => error,
+            };
+            let asked = (self.https.asked_pause.send_replace(Duration::ZERO)).min(LONGEST_PAUSE);
+            if !asked.is_zero() {
+                self.note_pause(asked);
+            }
+            let pause = asked.max(Duration::from_millis(PAUSE.ms(setbacks)));
+            setbacks += 1;
+            wait(pause, &format!("{error:#}")).await;
+        }
+    }
+
+    /// Keeps the end of a pause that the authority has asked for, so that a restart does not cut it short.
+    fn note_pause(&self, pause: Duration) {
+        let end = humantime::format_rfc3339_seconds(SystemTime::now() + pause).to_string();
+        let write = |()| replace_file(&self.pause_file(), end.as_bytes());
+        if let Err(error) = fs::create_dir_all(&self.folder).and_then(write) {
+            tracing::warn!("cannot write {}: {error}", self.pause_file().display());
+        }
+    }
+
+    /// What is left of that. One that is too long was noted under a wrong date.
+    fn noted_pause(&self) -> Option<Duration> {
+        let end = humantime::parse_rfc3339(&fs::read_to_string(self.pause_file()).ok()?).ok()?;
+        let left = end.duration_since(SystemTime::now()).ok();
+        left.filter(|it| *it <= LONGEST_PAUSE)
+    }
+
+    fn pause_file(&self) -> PathBuf {
+        self.folder.join(format!("{}.pause", self.name))
+    }
+
+    /// Gives a new key and its chain. It goes on with the order that an earlier try has `proved`, until the
+    /// authority says that this has failed.
+    async fn fetch(
+        &self,
+        proved: &mut Option<Proved>,
+        certificates: &Certificates,
+    ) -> Result<String> {
+        if let Some(Proved { order, .. }) = proved {
+            match order.refresh().await {
+                Ok(state) if state.status != OrderStatus::Invalid => {}
+                Ok(_) => *proved = None,
+                Err(instant_acme::Error::Api(problem)) if is_final(&problem) => *proved = None,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let Proved { order, key } = match proved {
+            Some(earlier) => earlier,
+            None => proved.insert(Proved {
+                order: self.prove(certificates).await?,
+                key: KeyPair::generate_for(&PKCS_ECDSA_P384_SHA384)?,
+            }),
+        };
+        if order.state().status == OrderStatus::Ready {
+            let mut request = CertificateParams::new([self.name.clone()])?;
+            request.distinguished_name = DistinguishedName::new();
+            order
+                .finalize_csr(request.serialize_request(key)?.der())
+                .await?;
+        }
+        let pem = key.serialize_pem() + &order.poll_certificate(&POLLING).await?;
+        *proved = None;
+        Ok(pem)
+    }
+
+    /// Opens an order, and answers its challenge.
+    async fn prove(&self, certificates: &Certificates) -> Result<Order> {
         let mut order = self.open_order().await?;
         let mut authorizations = order.authorizations();
         while let Some(authorization) = authorizations.next().await {
@@ -157,15 +255,17 @@ impl Acme {
                 && let Ok(state) = authorization.refresh().await
                 && let Some(problem) = state.challenges.iter().find_map(|it| it.error.as_ref())
             {
-                bail!("{problem}");
+                bail!(
+                    "{problem}; check that port 443 of {} leads to this program",
+                    self.name
+                );
             }
             bail!("the order is {:?}", status?);
         }
-        let key = order.finalize().await?;
-        Ok(key + &order.poll_certificate(&POLLING).await?)
+        Ok(order)
     }
 
-    /// An account that is unreadable, or that the authority no longer knows, is replaced. It holds nothing.
+    /// An account that is unreadable, or that the authority no longer knows or has deactivated, is replaced. It holds nothing.
     async fn open_order(&self) -> Result<Order> {
         let names = [Identifier::Dns(self.name.clone())];
         let (order, path) = (NewOrder::new(&names), self.folder.join("account.json"));
@@ -178,8 +278,7 @@ impl Acme {
             let account = builder().from_credentials(credentials).await?;
             match account.new_order(&order).await {
                 Err(instant_acme::Error::Api(problem))
-                    if (problem.r#type.as_ref())
-                        .is_some_and(|it| it.ends_with(":accountDoesNotExist")) => {}
+                    if is_of_kind(&problem, [":accountDoesNotExist", ":unauthorized"]) => {}
                 order => return Ok(order?),
             }
         }
@@ -213,6 +312,26 @@ impl Acme {
     }
 }
 
+async fn wait(pause: Duration, why: &str) {
+    let shown = humantime::format_duration(Duration::from_secs(pause.as_secs()));
+    tracing::error!("cannot get a certificate: {why}. The next try is in {shown}");
+    sleep(pause).await;
+}
+
+fn is_of_kind(problem: &Problem, kinds: [&str; 2]) -> bool {
+    (problem.r#type.as_ref()).is_some_and(|it| kinds.iter().any(|kind| it.ends_with(kind)))
+}
+
+/// Whether asking again would not help.
+fn is_final(problem: &Problem) -> bool {
+    !is_of_kind(problem, [":rateLimited", ":serverInternal"])
+}
+
+fn show(pem: &[u8], certificates: &Certificates) -> Result<Renewal> {
+    let renewal = renewal_of(pem)?;
+    certificates.show_pem(pem).map(|()| renewal)
+}
+
 fn renewal_of(pem: &[u8]) -> Result<Renewal> {
     let chain = certificates_in(pem)?;
     let certificate =
@@ -222,4 +341,18 @@ fn renewal_of(pem: &[u8]) -> Result<Renewal> {
     let third = (until.saturating_sub(from) / 3).max(Duration::from_secs(1));
     let due = SystemTime::UNIX_EPOCH + until.saturating_sub(third);
     Ok(Renewal { due, third })
+}
+
+#[test]
+fn a_new_certificate_is_due_by_the_date_and_not_at_once_under_a_wrong_one() {
+    let days = |count: u64| Duration::from_secs(count * 24 * 3600);
+    let day = |number| SystemTime::UNIX_EPOCH + days(number);
+    let renewal = Renewal {
+        due: day(60),
+        third: days(30),
+    };
+    assert_eq!(renewal.left(Some(day(0)), day(59)), days(1));
+    // The date was far ahead when it was obtained, and is then put right.
+    assert_eq!(renewal.left(Some(day(900)), day(901)), days(29));
+    assert_eq!(renewal.left(Some(day(900)), day(60)), days(0));
 }

@@ -1,12 +1,14 @@
 //! A server that runs as a child of this process, and ends with it.
 
-use std::convert::Infallible;
+use std::ffi::OsString;
 use std::io;
+use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hearth_core::backoff::Backoff;
+use hearth_server::ops::{PARENT_UPGRADES, UPGRADE_CODE};
 use rustix::process::{Pid, Signal, getpid, kill_process};
 use tokio::process::{ChildStdin, Command};
 use tokio::time::{sleep, timeout};
@@ -28,9 +30,23 @@ const PAUSE: Backoff = Backoff::new(1_000, 60_000);
 /// How long a child may take to stop before it is killed.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
 
+/// The file that this process runs, even once another has its name. Only an upgrade changes a child's release.
+fn running_program() -> io::Result<PathBuf> {
+    match cfg!(target_os = "linux") {
+        true => Ok("/proc/self/exe".into()),
+        false => std::env::current_exe(),
+    }
+}
+
+/// The name that this process was started by, which leads to the program that is installed now.
+pub(super) fn installed_program() -> OsString {
+    std::env::args_os().next().unwrap_or_default()
+}
+
 /// This program's `subcommand`. It logs where this process does.
 pub(super) fn command(subcommand: &str) -> Result<Command> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(running_program()?);
+    command.arg0(installed_program()).env(PARENT_UPGRADES, "1");
     command.arg(subcommand).stdout(Stdio::null());
     for name in NOT_INHERITED {
         command.env_remove(name);
@@ -41,6 +57,9 @@ pub(super) fn command(subcommand: &str) -> Result<Command> {
 /// In a child, has it stop once its parent has gone, even if that was killed.
 pub(crate) fn end_with_parent() {
     if std::env::var_os(ENDS_WITH_INPUT).is_some() {
+        // Lists of processes would call it "exe".
+        #[cfg(target_os = "linux")]
+        rustix::thread::set_name(c"hearth").ok();
         std::thread::spawn(|| {
             io::copy(&mut io::stdin(), &mut io::sink()).ok();
             kill_process(getpid(), Signal::TERM)
@@ -83,12 +102,15 @@ impl Child {
         }
     }
 
-    /// Starts the child again whenever it ends. The other one is of use meanwhile.
-    pub(super) async fn keep_running(&mut self) -> Infallible {
+    /// Starts the child again whenever it ends, until it ends for an upgrade. The other one is of use meanwhile.
+    pub(super) async fn keep_running(&mut self) {
         let mut setbacks = 0;
         loop {
             let (name, since) = (self.name, Instant::now());
-            let status = (self.ended().await).map_or_else(|it| it.to_string(), |it| it.to_string());
+            let status = match self.ended().await {
+                Ok(status) if status.code() == Some(UPGRADE_CODE) => return,
+                ended => ended.map_or_else(|it| it.to_string(), |it| it.to_string()),
+            };
             if since.elapsed() > Duration::from_millis(PAUSE.most_ms) {
                 setbacks = 0;
             }

@@ -95,8 +95,15 @@ impl Community {
         };
         let home = || connected(folder, self.owner);
         until("sign-ups", || self.open_sign_ups(&home()));
-        until("the group", || self.confirm_group(&home()));
+        let is_sealed = until("the group", || self.confirm_group(&home()));
         let mut text = format!("ready: the community is at {}\n", node.domain.url("https"));
+        if is_sealed {
+            text += &format!(
+                "Its group is sealed after a loss of data, and takes no posts yet. `{hearth} group show {}` says \
+                 what it waits for.\n",
+                self.group
+            );
+        }
         if is_new || stdout().is_terminal() {
             let link = until("a link", || Ok(home().call(&MakeWebLink {})?.link));
             text += &format!("\nThis link signs you in as its owner, once:\n\n  {link}\n");
@@ -152,12 +159,13 @@ impl Community {
         }
     }
 
-    /// Fails while the host cannot serve the first group. The owner may have left that since.
-    fn confirm_group(&self, home: &Client) -> Result<()> {
+    /// Fails while the host cannot serve the first group. The owner may have left that since. Says whether it is sealed.
+    fn confirm_group(&self, home: &Client) -> Result<bool> {
         let group = self.group.to_string();
         match home.call(&ShowGroup { group }) {
             Ok(shown) if shown.as_of.stale => bail!("the host has not confirmed it"),
-            Ok(_) | Err(Error::Forbidden(_) | Error::NotFound(_)) => Ok(()),
+            Ok(shown) => Ok(shown.seal.is_some_and(|it| !it.ended)),
+            Err(Error::Forbidden(_) | Error::NotFound(_)) => Ok(false),
             Err(error) => Err(error.into()),
         }
     }

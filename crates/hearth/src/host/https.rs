@@ -6,18 +6,20 @@ use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{self, Poll};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use hearth_client::{addresses_at, certificates_in, connect, first_to_answer, tls_provider};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::client::conn::http1;
-use hyper::header::HOST;
+use hyper::header::{HOST, RETRY_AFTER};
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use instant_acme::{BodyWrapper, BytesResponse, HttpClient};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 
 /// Sends one request on `stream`, which lasts until the reply has been read or dropped.
@@ -77,7 +79,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Hearing<S> {
 
 /// How an ACME authority is asked: it is dialled as every other server is.
 #[derive(Clone)]
-pub(super) struct Https(TlsConnector);
+pub(super) struct Https {
+    tls: TlsConnector,
+    /// The pause that the authority asked for when it last refused a request.
+    pub(super) asked_pause: watch::Sender<Duration>,
+}
 
 impl Https {
     /// Trusts the certificates in `file`, or else the system's.
@@ -96,7 +102,10 @@ impl Https {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self {
+            tls: Arc::new(config).into(),
+            asked_pause: watch::Sender::default(),
+        })
     }
 
     async fn send(self, mut request: Request<BodyWrapper<Bytes>>) -> Result<Response<Incoming>> {
@@ -110,7 +119,7 @@ impl Https {
         let dial = async {
             let addresses = addresses_at(host, authority.port_u16().unwrap_or(443)).await?;
             let shake = |address| {
-                let (tls, name) = (&self.0, name.clone());
+                let (tls, name) = (&self.tls, name.clone());
                 async move { tls.connect(name, connect(address, None).await?).await }
             };
             first_to_answer(addresses.into_iter().map(shake)).await
@@ -120,8 +129,26 @@ impl Https {
             .with_context(|| format!("cannot reach {authority}"))?;
         (request.headers_mut()).insert(HOST, authority.as_str().parse()?);
         *request.uri_mut() = url.path_and_query().map_or("/", |it| it.as_str()).parse()?;
-        exchange(stream, request).await
+        let response = exchange(stream, request).await?;
+        if let Some(pause) = retry_after(&response).filter(|_| !response.status().is_success()) {
+            self.asked_pause.send_replace(pause);
+        }
+        Ok(response)
     }
+}
+
+fn retry_after(response: &Response<Incoming>) -> Option<Duration> {
+    let text = response.headers().get(RETRY_AFTER)?.to_str().ok()?;
+    let until_date = || {
+        httpdate::parse_http_date(text)
+            .ok()?
+            .duration_since(SystemTime::now())
+            .ok()
+    };
+    text.parse()
+        .map(Duration::from_secs)
+        .ok()
+        .or_else(until_date)
 }
 
 impl HttpClient for Https {

@@ -21,11 +21,13 @@ mod https;
 mod node;
 mod proxy;
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{DirBuilder, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf, absolute};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -87,17 +89,33 @@ pub(crate) struct HostArgs {
     home_options: Vec<OsString>,
 }
 
+/// Why a run has ended well.
+#[derive(PartialEq)]
+enum Ending {
+    Stop,
+    /// The operator has run `hearth cluster upgrade`.
+    Upgrade,
+}
+
 impl HostArgs {
-    pub(crate) fn run(self) -> Result<()> {
+    /// `parser` is this program's own, by which the personal server's options are checked.
+    pub(crate) fn run(self, parser: clap::Command) -> Result<()> {
         hearth_server::raise_descriptor_limit();
         let runtime = tokio::runtime::Runtime::new()?;
-        let result = runtime.block_on(self.supervise());
+        let result = runtime.block_on(self.supervise(parser));
         runtime.shutdown_background();
-        result
+        if result? == Ending::Upgrade {
+            let program = child::installed_program();
+            let error = Command::new(&program)
+                .args(std::env::args_os().skip(1))
+                .exec();
+            return Err(error).with_context(|| format!("cannot restart as {}", program.display()));
+        }
+        Ok(())
     }
 
     /// Whatever can be refused is refused before anything is founded.
-    async fn supervise(&self) -> Result<()> {
+    async fn supervise(&self, parser: clap::Command) -> Result<Ending> {
         let (stop, folder) = (stop_signal()?, absolute(&self.dir)?);
         let (home_folder, certificates) = (folder.join("home"), Arc::new(Certificates::default()));
         let socket = home_folder.join("web.sock");
@@ -124,6 +142,10 @@ impl HostArgs {
         home_command.arg(format!("--web-origin={}", self.domain.url("https")));
         home_command.arg("--directives").arg(node.directives_file());
         home_command.args(&self.home_options);
+        let words = [OsStr::new("hearth")].into_iter();
+        (parser.try_get_matches_from(words.chain(home_command.as_std().get_args()))).map_err(
+            |error| anyhow!("the personal server does not take the options after `--`: {error}"),
+        )?;
         let mut home = Child::new("the personal server", home_command);
         let mut server = Child::new("the node", node.command()?);
 
@@ -150,8 +172,8 @@ impl HostArgs {
                 }
             };
             tokio::select! {
-                never = home.keep_running() => match never {},
-                never = server.keep_running() => match never {},
+                () = home.keep_running() => Ok(Ending::Upgrade),
+                () = server.keep_running() => Ok(Ending::Upgrade),
                 never = proxy.serve() => match never {},
                 never = renew => match never {},
                 failure = welcome => failure,
@@ -159,7 +181,7 @@ impl HostArgs {
         };
         let result = tokio::select! {
             biased;
-            () = stop => Ok(()),
+            () = stop => Ok(Ending::Stop),
             failure = serve => failure,
         };
         home.stop().await;

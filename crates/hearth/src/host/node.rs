@@ -216,5 +216,7 @@ fn number_of(config: &Config) -> Result<u16> {
 fn save(config: &Config, path: &Path) -> Result<()> {
     let draft = path.with_extension("new");
     config.save(&draft)?;
-    fs::rename(draft, path).with_context(|| format!("cannot write {}", path.display()))
+    let synced = |()| fs::File::open(path.with_file_name(""))?.sync_all();
+    (fs::rename(draft, path).and_then(synced))
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hearth_server::api::{Listener, server_config};
+use hearth_server::api::{Listener, fixed_server_config, server_config};
 use hearth_server::{Config, Tls};
 use http_body_util::{Either, Full};
 use hyper::body::{Bytes, Incoming};
@@ -51,6 +51,13 @@ impl Certificates {
     /// Shows these files from now on, and reads them again at each SIGHUP.
     pub(super) fn show(&self, files: &Tls) -> Result<()> {
         self.usual.send_replace(Some(server_config(files)?.into()));
+        Ok(())
+    }
+
+    /// Shows this key and chain from now on.
+    pub(super) fn show_pem(&self, pem: &[u8]) -> Result<()> {
+        self.usual
+            .send_replace(Some(fixed_server_config(pem)?.into()));
         Ok(())
     }
 

@@ -68,6 +68,11 @@ impl Visitor {
 
     /// Types their phrase, and agrees to whatever is asked. Returns whether their account had to be brought here.
     pub(crate) fn use_phrase(&mut self) -> Result<bool, Value> {
+        self.use_phrase_slowly(|| {})
+    }
+
+    /// The same, on a line so slow that `meanwhile` happens before their word for the server's key arrives.
+    pub(crate) fn use_phrase_slowly(&mut self, meanwhile: impl FnOnce()) -> Result<bool, Value> {
         let (proof, _) = self.answer_challenge()?;
         let mut begun = self.send("/sign-in/phrase", proof.to_string())?;
         let moves_in = begun["may_move_in"] == true;
@@ -79,6 +84,7 @@ impl Visitor {
             )?;
         }
         self.token = begun.text("token");
+        meanwhile();
         if let Some(epoch) = begun["vouch"]["epoch"].as_u64() {
             let device =
                 PublicKey(serde_json::from_value(begun["vouch"]["device"].take()).unwrap());

@@ -1,8 +1,15 @@
 //! Certificates from Debian's `pebble`, a small ACME authority that each test runs on loopback.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use serde_json::json;
 
 use super::{Community, GROUP};
@@ -134,4 +141,73 @@ fn a_domain_that_leads_elsewhere_is_explained_and_a_later_run_prints_the_links()
     community.certificate = community.tls_options();
     community.start();
     community.newcomer("Birch").post(GROUP, "hello");
+}
+
+#[test]
+fn a_certificate_that_cannot_be_stored_is_shown_and_is_stored_later() {
+    let Some(mut community) = with_authority(true, 90 * 24 * 3600) else {
+        return;
+    };
+    community.start();
+    community.stop();
+    let mut folders = fs::read_dir(community.path("community/acme")).unwrap();
+    let folder = folders.next().unwrap().unwrap().path();
+    let file = folder.join("localhost.pem");
+    fs::remove_file(&file).unwrap();
+    fs::create_dir(&file).unwrap();
+    community.start();
+    assert_eq!(community.status_of("/"), Some(200));
+    community.until_said("cannot store the certificate");
+
+    community.dev.kill("pebble");
+    fs::remove_dir(&file).unwrap();
+    eventually("it is stored", || file.is_file());
+    community.stop();
+    community.start();
+    assert_eq!(community.status_of("/"), Some(200));
+}
+
+/// Has the community ask an authority that tells every caller to come back in a day. Counts those.
+fn with_busy_authority(community: &mut Community) -> Arc<AtomicUsize> {
+    let chain = hearth_client::certificates_in(community.trusted.as_bytes()).unwrap();
+    let key = PrivateKeyDer::from_pem_file(community.path("key.pem")).unwrap();
+    let config = ServerConfig::builder_with_provider(hearth_client::tls_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config = config.with_no_client_auth().with_single_cert(chain, key);
+    let (config, calls) = (Arc::new(config.unwrap()), Arc::new(AtomicUsize::new(0)));
+    let listener = TcpListener::bind(community.dev.reserve_port()).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    community.certificate = vec![
+        format!("--acme=https://localhost:{port}/dir"),
+        format!("--acme-ca={}", community.path("chain.pem").display()),
+    ];
+    let counted = calls.clone();
+    std::thread::spawn(move || {
+        for tcp in listener.incoming().flatten() {
+            let mut tls = StreamOwned::new(ServerConnection::new(config.clone()).unwrap(), tcp);
+            let problem = r#"{"type": "urn:ietf:params:acme:error:rateLimited"}"#;
+            let head = "HTTP/1.1 429 Too Many Requests\r\nretry-after: 86400\r\ncontent-length";
+            if tls.read(&mut [0; 4096]).is_ok() {
+                counted.fetch_add(1, Relaxed);
+                write!(tls, "{head}: {}\r\n\r\n{problem}", problem.len()).ok();
+                tls.flush().ok();
+            }
+        }
+    });
+    calls
+}
+
+#[test]
+fn an_authority_that_asks_for_a_pause_gets_it_though_the_host_restarts() {
+    let mut community = Community::new();
+    let calls = with_busy_authority(&mut community);
+    for _ in 0..2 {
+        community.launch();
+        community.until_said("The next try is in");
+        community.stop();
+        let said = community.said();
+        let is_long = said.contains("try is in 1day") || said.contains("try is in 23h");
+        assert!(is_long && !said.contains("443 of"), "{said}");
+        assert_eq!(calls.load(Relaxed), 1);
+    }
 }

@@ -20,6 +20,8 @@ pub(super) struct Community {
     pub(super) certificate: Vec<String>,
     /// What browsers trust (PEM).
     pub(super) trusted: String,
+    /// The path that it is started by.
+    pub(super) program: PathBuf,
 }
 
 impl Community {
@@ -36,6 +38,7 @@ impl Community {
             node,
             certificate: Vec::new(),
             trusted: String::new(),
+            program: HEARTH.into(),
         };
         community.make_certificate();
         community.certificate = community.tls_options();
@@ -65,7 +68,7 @@ impl Community {
     }
 
     pub(super) fn command(&self) -> Command {
-        let mut command = Command::new(HEARTH);
+        let mut command = Command::new(&self.program);
         let node = self.node.map(|it| it.to_string()).join(",");
         command.args(["host", &self.origin(), "--name", GROUP, "--node", &node]);
         command.arg("--dir").arg(self.path("community"));

@@ -208,3 +208,30 @@ fn the_personal_server_does_not_start_while_it_cannot_read_the_directives() {
     let refusal = member.fails(&["home", "--directives", file.to_str().unwrap()]);
     assert!(refusal.contains("orders.json"), "{refusal}");
 }
+
+#[test]
+fn the_personal_server_obeys_them_also_when_it_is_run_by_hand() {
+    let mut scene = Scene::new();
+    let earlier = scene.back_up("earlier");
+    scene.direct(&["purge", &scene.group, &scene.posts[0]]);
+    scene.community.lose("community/home");
+    scene.owner.ok(&["restore", &earlier, "--without-host"]);
+    assert!(scene.holds("ownword"));
+
+    let [node, away] = ["community/node-1", "away"].map(|it| scene.community.path(it));
+    let run = |scene: &mut Scene| {
+        let mut home = scene.owner.command(&["home"]);
+        scene.community.dev.keep_running("home", &mut home);
+    };
+    run(&mut scene);
+    eventually("it answers", || scene.owner.run(&["records"]).code == 0);
+    assert!(!scene.owner.run(&["records"]).out.contains("ownword"));
+    scene
+        .community
+        .dev
+        .until_erased("community/home", "ownword");
+
+    scene.community.dev.kill("home");
+    fs::rename(node, away).unwrap();
+    assert!(scene.owner.fails(&["home"]).contains("node-1"));
+}

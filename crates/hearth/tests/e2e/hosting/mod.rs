@@ -5,6 +5,7 @@ mod community;
 mod directives;
 mod losses;
 mod page;
+mod supervising;
 
 use std::fs;
 use std::net::TcpListener;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use super::{Community, GROUP};
-use crate::harness::{Cli, Fields, HEARTH, Visitor, eventually};
+use crate::harness::{Cli, Fields, HEARTH, Visitor, agent, eventually};
 
 const PAGE: &str = include_str!("../../../../../docs/hosting.md");
 
@@ -218,5 +218,75 @@ fn after_a_restore_a_purge_holds_though_it_first_named_the_wrong_group() {
     eventually("it is neither shown nor kept", || {
         owner.texts(GROUP)[2] == "(unavailable)"
             && (community.dev.files_holding("community/home", "unlawful")).is_empty()
+    });
+}
+
+#[test]
+fn someone_whose_word_for_the_servers_key_comes_after_their_posts_reads_their_group() {
+    let (mut community, mut member) = with_a_post();
+    community.copy("monday");
+    let mut latecomer = community.newcomer("Alder");
+    community.copy("tuesday");
+    community.lose("community");
+    community.restore("").unwrap();
+    community.comes_back_confirmed_with(&mut member, &["before"]);
+
+    let contact = fs::read(community.path("community/home/api.json")).unwrap();
+    let contact: serde_json::Value = serde_json::from_slice(&contact).unwrap();
+    let metrics = format!("http://{}/metrics", contact.text("address"));
+    let has_caught_up = || {
+        let mut reply = agent().get(&metrics).call().unwrap();
+        (reply.body_mut().read_to_string().unwrap()).contains("catching_up 0")
+    };
+    let (did, owner) = (latecomer.did(), community.owner());
+    let until_caught_up = || {
+        eventually("their posts are fetched", has_caught_up);
+        let refusal = owner.fails(&["--as", did.as_str(), "read", GROUP]);
+        assert!(refusal.contains("may mean that one"), "{refusal}");
+    };
+    assert_eq!(latecomer.use_phrase_slowly(until_caught_up), Ok(true));
+    eventually("their group is listed by its name", || {
+        let listed = owner.ok(&["--as", did.as_str(), "group", "list"]);
+        listed.column("groups", "name") == [GROUP]
+    });
+    owner.ok(&["--as", did.as_str(), "read", GROUP]);
+}
+
+#[test]
+fn the_first_words_after_a_restore_are_of_the_community_and_its_seal() {
+    let (mut community, _) = with_a_post();
+    assert!(!community.said().contains("is sealed"));
+    let status = community.operate(&["status"]).out;
+    assert!(!status.contains("short of replicas"), "{status}");
+    community.copy("monday");
+    community.lose("community");
+    community.restore("").unwrap();
+    community.start();
+    assert!(community.said().contains("Its group is sealed"));
+}
+
+#[test]
+fn the_manuals_bot_answers_in_a_community() {
+    let (mut community, member) = with_a_post();
+    let page = include_str!("../../../../../docs/local-api.md");
+    let (_, section) = page.split_once("## Run a bot\n").unwrap();
+    let lines = section.lines().skip_while(|it| !it.starts_with("    "));
+    let lines = Vec::from_iter(lines.take_while(|it| !it.is_empty())).join("\n");
+    let bot = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+    let lines = (lines.replace("examples/", &format!("exec {bot}/")))
+        .replace("LINK", &community.link("/join").unwrap())
+        .replace(" URL ", &format!(" {} ", community.origin()));
+    let programs = Path::new(HEARTH).parent().unwrap().display();
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", &lines]);
+    shell.env("PATH", format!("{programs}:{}", env!("PATH")));
+    shell.env("HEARTH_HOME", community.path("community/home"));
+    shell.env("SSL_CERT_FILE", community.path("chain.pem"));
+    community
+        .dev
+        .keep_running("bot", shell.env("no_proxy", "*"));
+    eventually("it answers", || {
+        member.post(GROUP, "!ping");
+        community.owner().texts(GROUP).contains(&"pong".into())
     });
 }
