@@ -17,6 +17,7 @@ mod stubs;
 use std::io::{self, Write};
 
 use hearth_core::proof::LogTree;
+use hearth_core::rules::RULES_VERSION;
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::EditPrecedent;
 use hearth_core::{
@@ -97,6 +98,9 @@ pub enum Failure {
         "entry {0} cannot be checked, since version 4 of the rules let a rejected edit bear on it"
     )]
     Unchecked(Seq),
+    /// The log follows this version of the rules, which is newer than this program.
+    #[error("the log follows version {0} of the rules, which this program lacks; upgrade it")]
+    Newer(u16),
     /// The servers would not or could not send it.
     #[error("the log could not be fetched: {0}")]
     Refused(Problem),
@@ -125,7 +129,20 @@ pub fn check(
     depth: Depth,
     progress: &mut dyn FnMut(Seq, Seq),
 ) -> Result<Checkpoint, Failure> {
-    let mut checker = Checker::new(source.heading(), depth)?;
+    let checker = Checker::new(source.heading(), depth)?;
+    let rules = checker.opener.checkpoint.rules;
+    // What this program cannot read or decide of a newer log may be right.
+    check_with(checker, source, progress).map_err(|failure| match failure {
+        Failure::Unsound { .. } if rules > RULES_VERSION => Failure::Newer(rules),
+        failure => failure,
+    })
+}
+
+fn check_with(
+    mut checker: Checker,
+    source: &mut dyn Source,
+    progress: &mut dyn FnMut(Seq, Seq),
+) -> Result<Checkpoint, Failure> {
     let mut opened = Vec::new();
     loop {
         progress(checker.log.seq(), checker.opener.checkpoint.seq);

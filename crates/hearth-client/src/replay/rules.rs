@@ -35,9 +35,7 @@ impl Rules {
     pub(super) fn new(checkpoint: &Checkpoint) -> Result<Self, Failure> {
         let version = checkpoint.rules;
         if version > RULES_VERSION {
-            let why =
-                format!("it follows version {version} of the rules, which this program lacks");
-            return Err(Failure::at(1, why));
+            return Err(Failure::Newer(version));
         }
         if !checkpoint.upgrades.fits(checkpoint.seq, version) {
             let why = "its checkpoint does not say which rules decided each entry";

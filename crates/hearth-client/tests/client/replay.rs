@@ -211,6 +211,11 @@ fn an_audit_passes_across_a_change_of_rules_but_not_one_that_is_misstated() {
     }
     (host.rules, host.upgrades.0) = (99, vec![7; 98]);
     assert!(audit(&mut host).contains("version 99 of the rules"));
+    for depth in [Depth::Audit, Depth::Replay] {
+        let mut unreadable = serve(&mut host, Vec::clear);
+        let failure = check(&mut unreadable, depth, &mut |_, _| {});
+        assert!(matches!(failure, Err(Failure::Newer(99))));
+    }
 }
 
 #[test]

@@ -95,14 +95,10 @@ impl Community {
         };
         let home = || connected(folder, self.owner);
         until("sign-ups", || self.open_sign_ups(&home()));
-        let is_sealed = until("the group", || self.confirm_group(&home()));
+        let is_sealed = until("the group", || self.confirm_group(&home(), node));
         let mut text = format!("ready: the community is at {}\n", node.domain.url("https"));
         if is_sealed {
-            text += &format!(
-                "Its group is sealed after a loss of data, and takes no posts yet. `{hearth} group show {}` says \
-                 what it waits for.\n",
-                self.group
-            );
+            text += "Its group is sealed after a loss of data. `hearth cluster seals` says what it waits for.\n";
         }
         if is_new || stdout().is_terminal() {
             let link = until("a link", || Ok(home().call(&MakeWebLink {})?.link));
@@ -160,12 +156,12 @@ impl Community {
     }
 
     /// Fails while the host cannot serve the first group. The owner may have left that since. Says whether it is sealed.
-    fn confirm_group(&self, home: &Client) -> Result<bool> {
+    fn confirm_group(&self, home: &Client, node: &Node) -> Result<bool> {
         let group = self.group.to_string();
         match home.call(&ShowGroup { group }) {
             Ok(shown) if shown.as_of.stale => bail!("the host has not confirmed it"),
-            Ok(shown) => Ok(shown.seal.is_some_and(|it| !it.ended)),
-            Err(Error::Forbidden(_) | Error::NotFound(_)) => Ok(false),
+            Ok(_) | Err(Error::Forbidden(_)) => node.has_sealed(self.group),
+            Err(Error::NotFound(_)) => Ok(false),
             Err(error) => Err(error.into()),
         }
     }

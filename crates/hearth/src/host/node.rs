@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hearth_client::Directives;
-use hearth_core::Did;
+use hearth_core::{Did, GroupId};
 use hearth_server::Config;
-use hearth_server::ops::admin::AdminArgs;
+use hearth_server::ops::admin::{AdminArgs, AdminClient};
 use hearth_server::ops::cluster::Addresses;
 use hearth_server::ops::directives::{self, Order};
 use serde::de::IgnoredAny;
@@ -167,14 +167,26 @@ impl Node {
         Ok(command)
     }
 
-    /// Has the cluster tell clients that the node is at the domain, if it tells them no address, or if the
-    /// domain `is_new`. Any other address is the operator's own choice.
-    pub(super) fn announce_url(&self, is_new: bool) -> Result<()> {
+    fn operator(&self) -> Result<AdminClient> {
         let operator = AdminArgs {
             config: Some(config_file(&self.folder)),
             ..AdminArgs::default()
         };
-        let operator = operator.client()?;
+        operator.client()
+    }
+
+    /// Whether a group is sealed, or will be once somebody reaches it.
+    pub(super) fn has_sealed(&self, group: GroupId) -> Result<bool> {
+        let seals: Value = self.operator()?.post("/seals", &group)?;
+        ensure!(seals["unknown"] == json!([]), "its shard has no leader");
+        let mut listed = seals["groups"].as_array().into_iter().flatten();
+        Ok(listed.any(|it| it["is_over"] == false && it["seal"]["ended"].is_null()))
+    }
+
+    /// Has the cluster tell clients that the node is at the domain, if it tells them no address, or if the
+    /// domain `is_new`. Any other address is the operator's own choice.
+    pub(super) fn announce_url(&self, is_new: bool) -> Result<()> {
+        let operator = self.operator()?;
         let cluster: Value = operator.get("/cluster")?;
         let mut nodes = cluster["nodes"].as_array().into_iter().flatten();
         let listed = nodes.find(|it| it["node"] == self.number);
