@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use hearth_core::wire::{Beat, ClientMessage, Poll, ServerMessage};
+use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::feeds::founded;
 use crate::reader::{Reader, after, connect};
 use crate::sieve::sieve;
-use crate::support::eventually;
+use crate::support::{Cluster, Group, Member, eventually};
 
 impl Reader {
     /// Probes, waits as long as a client does, and says whether `#late` then comes before a second pong.
@@ -175,20 +177,70 @@ async fn a_relay_reports_an_outage_when_most_of_its_nodes_are_down_and_when_all_
         let mut reader = Reader::start(relay.address(), after(group, 0)).await;
         reader.head().await;
         (1..=dead).for_each(|node| cluster.kill(node));
-        eventually("it says that it cannot serve the group", async || {
-            reader.send_probe(1).await;
-            let client = &mut reader.client;
-            client.send(ClientMessage::Ping(Beat { token: 1 })).await;
-            loop {
-                match client.receive_any().await.unwrap() {
-                    ServerMessage::Unserved(it) if it.group == group.id => return Some(()),
-                    ServerMessage::Pong(_) => return None,
-                    _ => {}
-                }
-            }
-        })
-        .await;
+        until_unserved(&mut reader, group).await;
     }
+}
+
+async fn until_unserved(reader: &mut Reader, group: Group) {
+    eventually("it says that it cannot serve the group", async || {
+        reader.send_probe(1).await;
+        let client = &mut reader.client;
+        client.send(ClientMessage::Ping(Beat { token: 1 })).await;
+        loop {
+            match client.receive_any().await.unwrap() {
+                ServerMessage::Unserved(it) if it.group == group.id => return Some(()),
+                ServerMessage::Pong(_) => return None,
+                _ => {}
+            }
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_reports_an_outage_though_it_hears_a_replica_that_has_lost_its_disk() {
+    let (mut cluster, _, _, group) = founded(3).await;
+    let mut reader = Reader::start(cluster.address(3), after(group, 0)).await;
+    reader.head().await;
+    (1..=2).for_each(|node| cluster.kill(node));
+    std::fs::remove_dir_all(&cluster.configs[&1].data).unwrap();
+    cluster.start_node(1);
+    eventually("it hears the emptied node", async || {
+        (cluster.admin(3, "/status").await["linked"] == json!([1])).then_some(())
+    })
+    .await;
+    until_unserved(&mut reader, group).await;
+}
+
+#[tokio::test]
+async fn a_node_reports_an_outage_of_a_shard_that_has_a_leader_if_most_nodes_are_down() {
+    let (mut cluster, owner) = (Cluster::start(5).await, Member::new());
+    let replicas = |it: &Value| Vec::<usize>::deserialize(&it["replicas"]).unwrap();
+    let shards = cluster.admin(1, "/status").await["shards"].take();
+    let keepers = replicas(shards.as_array().unwrap().last().unwrap());
+    let mut client = cluster.connect(1).await;
+    let (group, left) = loop {
+        let group = client.found(&owner).await;
+        let mut own = replicas(&cluster.admin(1, &format!("/groups/{}", group.id)).await);
+        own.sort_by_key(|it| keepers.contains(it));
+        if !keepers.contains(&own[0]) {
+            break (group, [own[0], own[1]]);
+        }
+    };
+    let mut reader = Reader::start(cluster.address(left[0]), after(group, 0)).await;
+    reader.head().await;
+    (1..=5)
+        .filter(|it| !left.contains(it))
+        .for_each(|it| cluster.kill(it));
+    eventually("the group has a leader", async || {
+        let place = cluster
+            .admin(left[0], &format!("/groups/{}", group.id))
+            .await;
+        left.contains(&(place["leader"].as_u64()? as usize))
+            .then_some(())
+    })
+    .await;
+    until_unserved(&mut reader, group).await;
 }
 
 /// A personal server's first message is for a node, and nothing behind that is read.

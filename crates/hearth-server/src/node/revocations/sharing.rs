@@ -306,7 +306,7 @@ impl Node {
     }
 
     /// The same for [the main side](super::lease) of any split.
-    pub(super) fn is_on_main_side(&self, came_ms: u64) -> bool {
+    pub(crate) fn is_on_main_side(&self, came_ms: u64) -> bool {
         // Asking everyone begins before the catalog's word runs out, so that there is no gap.
         if self.has_all(ShardId::CATALOG, came_ms + LEASE_MS / 3) {
             return true;
