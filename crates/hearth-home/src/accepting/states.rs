@@ -1,6 +1,6 @@
 //! Where an edit stands, in the words that its member is told.
 
-use hearth_core::{Action, Reason, Verdict};
+use hearth_core::{Action, Reason, Verdict, Within};
 use serde_json::Value;
 
 use super::Intake;
@@ -29,6 +29,10 @@ pub(super) const GIVEN_UP: &str = "The host has lost this group, and its operato
 /// A post that a ban hides has no hiding of its own to lift.
 const NOT_HIDDEN: &str = "No moderator has hidden this post by itself. If it does not show, its \
     author was banned with all their posts hidden, and lifting that ban shows it.";
+
+/// A private log's members are the holders of its role.
+const NOT_A_HOLDER: &str =
+    "This is private, and you no longer have its role, or are out of its group.";
 
 /// What is said of a text that the host has rejected for its guards.
 const EXPOSED: &str = "An edit that this one builds on was rejected. You wrote it after a ban, a removal \
@@ -104,6 +108,11 @@ impl EditState {
                     (Action::Approve { .. }, Reason::NoSuchMember) => {
                         "That person is not asking to join; someone may have let them in or turned them away already."
                     }
+                    (action, Reason::NotMember)
+                        if stored.group.is_channel() && !is_report(action) =>
+                    {
+                        NOT_A_HOLDER
+                    }
                     (_, reason) => reason.sentence(),
                 };
                 state.message = Some(message.into());
@@ -160,6 +169,10 @@ impl Link {
         }
         state
     }
+}
+
+fn is_report(action: &Action) -> bool {
+    matches!(action, Action::Post { channel, .. } if Within::reports(channel.founded_group()).channel == *channel)
 }
 
 /// The name that an action has on the wire.

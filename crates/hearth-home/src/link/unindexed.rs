@@ -44,13 +44,38 @@ impl Unindexed {
         }
     }
 
-    /// The first entry that waits.
-    pub(crate) fn first(&self) -> Option<Seq> {
-        Some(self.frames.iter().find_map(|it| it.first())?.entry.seq)
+    /// How long the first stretch of entries is that neither an index up to `last` has nor waits here, in a view up to `reached`.
+    pub(crate) fn gap(&self, last: Seq, reached: Seq) -> Seq {
+        let span = |it: &Arc<[Applied]>| Some((it.first()?.entry.seq, it.last()?.entry.seq));
+        first_gap(self.frames.iter().filter_map(span), last, reached)
     }
 
     /// Whether it should not wait for more to share its commit.
     pub(crate) fn is_urgent(&self) -> bool {
         self.erases || !self.purged.is_empty() || self.size_bytes > MOST_BYTES / 16
+    }
+}
+
+fn first_gap(spans: impl Iterator<Item = (Seq, Seq)>, mut last: Seq, reached: Seq) -> Seq {
+    for (first, end) in spans {
+        if first > last + 1 {
+            return first - last - 1;
+        }
+        last = last.max(end);
+    }
+    reached.saturating_sub(last)
+}
+
+#[test]
+fn a_jump_behind_entries_that_wait_is_a_gap() {
+    for (spans, gap) in [
+        (&[(11, 20), (21, 100)][..], 0),
+        (&[(5, 100)], 0),
+        (&[], 90),
+        (&[(91, 100)], 80),
+        (&[(11, 20)], 80),
+        (&[(11, 20), (91, 100)], 70),
+    ] {
+        assert_eq!(first_gap(spans.iter().copied(), 10, 100), gap, "{spans:?}");
     }
 }

@@ -59,6 +59,18 @@ pub(crate) struct Staged {
 }
 
 impl Member {
+    /// Someone who has granted this server a key, and does not live here.
+    pub(crate) fn unsettled(device: Device) -> Self {
+        Self {
+            did: device.author,
+            name: String::new(),
+            device,
+            turn: Default::default(),
+            intake: Default::default(),
+            news: Default::default(),
+        }
+    }
+
     /// Their name on this server.
     pub(crate) fn name(&self) -> &str {
         &self.name
@@ -117,12 +129,9 @@ impl Roster {
         self.places.insert(name.clone(), place);
         let turn = turn.unwrap_or_default();
         let member = Arc::new(Member {
-            did,
             name,
-            device,
             turn,
-            intake: Default::default(),
-            news: Default::default(),
+            ..Member::unsettled(device)
         });
         match self.all.get_mut(place) {
             Some(old) => *old = member.clone(),

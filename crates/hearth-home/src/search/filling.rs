@@ -21,8 +21,6 @@ use crate::views::LOG_PATIENCE;
 /// The most entries, and bytes of texts, in one step. A small index takes smaller steps.
 const STEP_ENTRIES: u64 = 2048;
 const STEP_BYTES: u64 = 512 << 10;
-/// An index that is further behind than this is begun anew.
-const LONGEST_GAP: Seq = 2_000_000;
 /// How often it looks for work when it has none, and its pauses when the host fails it.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 const PAUSE: Backoff = Backoff::new(500, 60_000);
@@ -60,7 +58,7 @@ fn plan(
 ) -> Result<Step, Error> {
     let (extent, size_bytes) = (index.extent, index.size_bytes()?);
     let gap = indexer.gap(index);
-    if size_bytes > share_bytes || gap > LONGEST_GAP {
+    if size_bytes > share_bytes {
         indexer.is_outgrown.store(true, Relaxed);
         indexer.end();
         return Ok(Step::Rest);

@@ -5,7 +5,7 @@
 //! If its view is so long without news that it gives up its bodies, the index is discarded too.
 //!
 //! Entries that the view has passed and the index has not, after a jump or a crash, may withdraw any of its texts.
-//! So an index that is behind and cannot fetch them is discarded.
+//! So an index that cannot fetch them at once is discarded, however steadily it gains.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,8 +28,8 @@ use crate::store::index::{Index, Lack};
 /// How often it looks for erasures, and how long other entries wait to share a commit.
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 const BATCH_PERIOD: Duration = Duration::from_secs(60);
-/// How long an index may be behind without gaining, though the host is reached. A retraction is due within 30 seconds.
-const BEHIND_PATIENCE: Duration = Duration::from_secs(20);
+/// How long an index may be behind its view, and so may have a text that the view has withdrawn.
+const BEHIND_PATIENCE: Duration = Duration::from_secs(2);
 /// An index that nobody has searched for this long is discarded, so that its group can be set aside again.
 const UNUSED_MS: u64 = 7 * 24 * 3_600_000;
 /// How far behind the stored time of the last search may be.
@@ -43,7 +43,7 @@ pub(super) struct Indexer {
     size_bytes: AtomicU64,
     version: AtomicU64,
     is_ending: AtomicBool,
-    /// Whether it ends only for its size or its age, so that a new one should follow.
+    /// Whether it ends only for its size or for being behind, so that a new one should follow.
     pub(super) is_outgrown: AtomicBool,
     /// When it was last searched in this run.
     searched: Mutex<Option<Instant>>,
@@ -137,7 +137,7 @@ impl Indexer {
 
     /// Returns once the index is to be discarded.
     pub(super) async fn keep_current(self: &Arc<Self>) -> Result<(), Error> {
-        let (mut batch_due, mut gained) = (Instant::now(), (0, Instant::now()));
+        let (mut batch_due, mut behind_since) = (Instant::now(), None);
         while !self.is_ending() {
             let is_batch_due = Instant::now() >= batch_due;
             if is_batch_due {
@@ -147,17 +147,14 @@ impl Indexer {
                 let is_urgent = this
                     .unindexed(&mut this.link.lock(), index)
                     .is_none_or(|it| it.is_urgent());
-                if is_urgent || is_batch_due {
+                if is_urgent || is_batch_due || this.gap(index) > 0 {
                     this.take_in(index)?;
                 }
-                Ok((index.extent.last, this.gap(index) > 0))
+                Ok(this.gap(index) > 0)
             });
-            let (last, is_behind) = taken.await?;
-            if !is_behind || last > gained.0 {
-                gained = (last, Instant::now());
-            } else if self.link.lock().has_failed_to_connect()
-                || gained.1.elapsed() > BEHIND_PATIENCE
-            {
+            behind_since = (taken.await?).then(|| behind_since.unwrap_or_else(Instant::now));
+            if behind_since.is_some_and(|it| it.elapsed() > BEHIND_PATIENCE) {
+                self.is_outgrown.store(true, Relaxed);
                 self.end();
             }
             sleep(LOOK_PERIOD).await;
@@ -186,10 +183,7 @@ impl Indexer {
     pub(super) fn gap(&self, index: &Index) -> Seq {
         let mut link = self.link.lock();
         let reached = link.client().view(self.group).map_or(0, View::seq);
-        let next = self
-            .unindexed(&mut link, index)
-            .map(|it| it.first().unwrap_or(reached + 1));
-        next.unwrap_or(0).saturating_sub(index.extent.last + 1)
+        (self.unindexed(&mut link, index)).map_or(0, |it| it.gap(index.extent.last, reached))
     }
 
     /// Applies all that waits.

@@ -10,7 +10,7 @@ use crate::views::directory::words_of;
 /// The most words whose folding is remembered, and the longest.
 const KNOWN_WORDS: usize = 50_000;
 const KNOWN_WORD_BYTES: usize = 64;
-/// A shorter beginning of a word says too little of what it is.
+/// The index cannot narrow a search by a shorter beginning of a word.
 const ROOT_LETTERS: usize = 3;
 const QUOTES: [char; 6] = ['"', '“', '”', '„', '«', '»'];
 /// The marks that a sentence puts before a word, and after one. Others are part of the word, as in "C++" and ".NET".
@@ -33,8 +33,8 @@ pub(crate) struct Words(Vec<Word>);
 #[derive(Clone, Debug, PartialEq)]
 struct Word {
     folded: String,
-    /// What every form of it begins with.
-    root: String,
+    /// Every form of it begins with one of these.
+    roots: Vec<String>,
     stem: Option<String>,
 }
 
@@ -45,13 +45,18 @@ impl Query {
             is_quoted ^= QUOTES.contains(&letter);
             letter.is_whitespace() && !is_quoted
         });
-        for piece in pieces {
-            let (key, value) = piece.split_once(':').unwrap_or_default();
+        let mut pieces = pieces.filter(|it| !it.is_empty());
+        while let Some(piece) = pieces.next() {
+            let (key, mut value) = piece.split_once([':', '：']).unwrap_or_default();
+            let key = text::fold(key);
+            if value.is_empty() && ["from", "in"].contains(&&*key) {
+                value = pieces.next().unwrap_or_default();
+            }
             let value = value.trim_matches(QUOTES);
-            let without = |sign| value.strip_prefix(sign).unwrap_or(value).to_owned();
-            match &*key.to_ascii_lowercase() {
-                "from" if !value.is_empty() => query.authors.push(without('@')),
-                "in" if !value.is_empty() => query.channels.push(without('#')),
+            let without = |signs: [char; 2]| value.strip_prefix(signs).unwrap_or(value).to_owned();
+            match &*key {
+                "from" if !value.is_empty() => query.authors.push(without(['@', '＠'])),
+                "in" if !value.is_empty() => query.channels.push(without(['#', '＃'])),
                 _ => words.extend([piece, " "]),
             }
         }
@@ -86,9 +91,9 @@ impl Words {
         self.0.is_empty()
     }
 
-    /// What every text that matches contains.
-    pub(super) fn roots(&self) -> impl Iterator<Item = &str> {
-        self.0.iter().map(|it| &*it.root)
+    /// Every text that matches contains one of each of these lists.
+    pub(super) fn roots(&self) -> impl Iterator<Item = &[String]> {
+        self.0.iter().map(|it| &*it.roots)
     }
 
     /// Whether a [folded](Folding) text has them all.
@@ -98,39 +103,50 @@ impl Words {
 }
 
 fn stem_of(word: &str) -> String {
-    Stemmer::create(Algorithm::English).stem(word).into()
+    let stem = Stemmer::create(Algorithm::English).stem(word);
+    // It takes "adding" for a form of "ad".
+    match word.as_bytes() {
+        [b'a' | b'e' | b'o', a, b, ..] if a == b && stem.len() == 2 => first_letters(word),
+        _ => stem.into(),
+    }
+}
+
+fn first_letters(word: &str) -> String {
+    word.chars().take(ROOT_LETTERS).collect()
+}
+
+/// What the forms of a stem begin with. Its end need not be in all of them, as with "hoping" and "hope", or "dying" and "die".
+fn roots_of(stem: &str) -> Vec<String> {
+    if stem.len() > ROOT_LETTERS {
+        return vec![stem.strip_suffix(['e', 'i', 'l']).unwrap_or(stem).into()];
+    }
+    let kept = stem.trim_end_matches(['e', 'i']);
+    let others = ["y", "ying", "ing"].map(|ending| format!("{kept}{ending}"));
+    let others = others.iter().filter(|it| stem_of(it) == stem);
+    let mut roots = Vec::from_iter(others.map(|it| first_letters(it)).chain([stem.into()]));
+    roots.dedup();
+    roots
 }
 
 impl Word {
     fn new(folded: String) -> Self {
-        let stem = folded
-            .bytes()
-            .all(|it| it.is_ascii_lowercase())
-            .then(|| stem_of(&folded));
-        // A stem's last letter need not be in every form, as with "hoping" and "hope", or "pony" and "poni".
-        let stem_root = stem.as_deref().map(|stem| {
-            let shorter = stem.strip_suffix(['e', 'i', 'l']);
-            shorter
-                .filter(|it| it.len() >= ROOT_LETTERS)
-                .unwrap_or(stem)
-        });
-        match stem_root.filter(|it| it.len() >= ROOT_LETTERS && folded.starts_with(it)) {
-            Some(root) => Self {
-                root: root.into(),
-                folded,
-                stem,
-            },
-            None => Self {
-                root: folded.clone(),
-                folded,
-                stem: None,
-            },
+        let is_english = folded.bytes().all(|it| it.is_ascii_lowercase());
+        let stem = is_english.then(|| stem_of(&folded));
+        let mut roots = stem.as_deref().map(roots_of).unwrap_or_default();
+        if !roots.iter().any(|it| folded.starts_with(it)) {
+            roots.push(folded.clone());
+        }
+        Self {
+            folded,
+            roots,
+            stem,
         }
     }
 
     fn is_in(&self, text: &str) -> bool {
-        let is_a_form =
-            |word: &str| word.starts_with(&self.root) && Some(stem_of(word)) == self.stem;
+        let is_a_form = |word: &str| {
+            self.roots.iter().any(|it| word.starts_with(it)) && Some(stem_of(word)) == self.stem
+        };
         text.contains(&self.folded)
             || self.stem.is_some() && text.split(|it: char| !it.is_alphanumeric()).any(is_a_form)
     }
@@ -183,7 +199,12 @@ mod tests {
     fn finds(words: &str, text: &str) -> bool {
         let (words, folded) = (Words::new(words), Folding::default().of([text].into_iter()));
         let is_found = words.are_in(&folded);
-        assert!(!is_found || words.roots().all(|it| folded.contains(it)));
+        assert!(
+            !is_found
+                || words
+                    .roots()
+                    .all(|any| any.iter().any(|it| folded.contains(it)))
+        );
         is_found
     }
 
@@ -194,12 +215,19 @@ mod tests {
             ("ponies", "pony"),
             ("running", "runs"),
             ("hoping", "hope"),
+            ("try", "tried"),
+            ("using", "used"),
+            ("drying", "dries"),
+            ("adding", "added"),
+            ("added", "adds"),
+            ("dying", "died"),
         ] {
             assert!(finds(a, b) && finds(&b.replace('!', ""), a), "{a} {b}");
         }
         assert!(
             !finds("running", "rung") && !finds("ponies", "pond") && !finds("hoping", "hopping")
         );
+        assert!(!finds("using", "us") && !finds("adding", "ad") && !finds("try", "trip"));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Which browsers to notify, and what members have been notified of.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use hearth_core::{ChannelNo, Did, GroupId, Hash};
 use rusqlite::Connection;
@@ -13,8 +13,45 @@ use crate::api::Subscription;
 const BROWSERS: usize = 8;
 const IN_FORCE: &str = "subscriptions CROSS JOIN sessions ON id = session WHERE expires_ms > ?";
 
-/// For each channel, a post's epoch and index.
-pub(crate) type Notified = HashMap<(GroupId, ChannelNo), (u32, u32)>;
+/// How many of a channel's mentions are kept track of: the newest.
+pub(crate) const MENTIONS: usize = 256;
+
+/// The posts of one channel that call for attention, or that have been notified.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Alerts {
+    pub(crate) epoch: u32,
+    /// The index of the newest.
+    pub(crate) newest: u32,
+    /// Those that mention or answer the member. A post can come to do so after later ones have.
+    /// Earlier releases kept no list, and then it stands for all up to the newest.
+    pub(crate) mentions: Option<BTreeSet<u32>>,
+}
+
+impl Alerts {
+    /// The newest of these posts that is not among those `told`.
+    pub(crate) fn news(&self, told: Option<&Self>) -> Option<u32> {
+        match told {
+            Some(told) if told.epoch > self.epoch => None,
+            Some(told) if told.epoch == self.epoch && told.newest >= self.newest => {
+                let (all, known) = self.mentions.as_ref().zip(told.mentions.as_ref())?;
+                all.difference(known).last().copied()
+            }
+            _ => Some(self.newest),
+        }
+    }
+
+    /// These together with those `told`.
+    pub(crate) fn and(mut self, told: Option<&Self>) -> Self {
+        if let Some(told) = told.filter(|it| it.epoch == self.epoch) {
+            let earlier = told.mentions.iter().flatten().rev().take(MENTIONS);
+            self.mentions.get_or_insert_default().extend(earlier);
+            self.newest = self.newest.max(told.newest);
+        }
+        self
+    }
+}
+
+pub(crate) type Notified = HashMap<(GroupId, ChannelNo), Alerts>;
 
 /// A browser that has asked to be notified.
 pub(crate) struct Browser {
@@ -38,7 +75,7 @@ pub(crate) fn set(db: &Connection, session: Hash, to: Option<&Subscription>) -> 
                 "REPLACE INTO subscriptions VALUES (?, ?, ?, ?, 0, 0)",
                 row,
             )?;
-            let sql = "REPLACE INTO pushed SELECT id, grp, channel, epoch, post_index
+            let sql = "REPLACE INTO pushed SELECT id, grp, channel, epoch, post_index, mentions
                        FROM sessions JOIN notified USING (member) WHERE id = ?";
             execute(db, sql, [session.0])
         }
@@ -87,28 +124,40 @@ pub(crate) fn of(db: &Connection, member: &Did, now_ms: u64) -> Result<Vec<Brows
 }
 
 fn notified(db: &Connection, session: Hash) -> Result<Notified, Error> {
-    let sql = "SELECT grp, channel, epoch, post_index FROM pushed WHERE session = ?";
+    let sql = "SELECT grp, channel, epoch, post_index, mentions FROM pushed WHERE session = ?";
     let all = rows(db, sql, [session.0], |row| {
-        Ok((
-            (GroupId(row.get(0)?), row.get(1)?),
-            (row.get(2)?, row.get(3)?),
-        ))
+        let mentions: Option<String> = row.get(4)?;
+        let told = Alerts {
+            epoch: row.get(2)?,
+            newest: row.get(3)?,
+            mentions: mentions.and_then(|it| serde_json::from_str(&it).ok()),
+        };
+        Ok(((GroupId(row.get(0)?), row.get(1)?), told))
     });
     all.map(Notified::from_iter)
 }
 
-/// Notes that a browser's service has taken the notice of a post.
+/// Notes that a browser's service has taken a notice, and what it has now been told of.
 pub(crate) fn put_notified(
     db: &Connection,
     session: Hash,
     (group, channel): (GroupId, ChannelNo),
-    (epoch, index): (u32, u32),
+    told: &Alerts,
 ) -> Result<(), Error> {
+    let mentions = (told.mentions.as_ref()).map(|it| serde_json::json!(it).to_string());
+    let row = (
+        session.0,
+        group.0,
+        channel,
+        told.epoch,
+        told.newest,
+        &mentions,
+    );
     for sql in [
-        "REPLACE INTO pushed SELECT id, ?2, ?3, ?4, ?5 FROM sessions WHERE id = ?1",
-        "REPLACE INTO notified SELECT member, ?2, ?3, ?4, ?5 FROM sessions WHERE id = ?1",
+        "REPLACE INTO pushed SELECT id, ?2, ?3, ?4, ?5, ?6 FROM sessions WHERE id = ?1",
+        "REPLACE INTO notified SELECT member, ?2, ?3, ?4, ?5, ?6 FROM sessions WHERE id = ?1",
     ] {
-        execute(db, sql, (session.0, group.0, channel, epoch, index))?;
+        execute(db, sql, row)?;
     }
     let sql = "UPDATE subscriptions SET failures = 0 WHERE session = ?";
     execute(db, sql, [session.0]).map(drop)

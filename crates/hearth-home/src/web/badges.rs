@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use hearth_core::PageKey;
 use hearth_core::page::Channel;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -75,17 +76,29 @@ impl App {
                     STALE_PATIENCE
                 },
         );
-        let (unread, is_partial) = loop {
+        let (unread, mut link, is_partial) = loop {
             tab.reading.refresh().await?;
             let look = Look::new(self, member, &tab, Place::default(), false);
             let unread = block_in_place(|| look.unread_with_private(group));
-            if !look.is_loading() || Instant::now() > deadline {
-                break (unread, look.is_loading());
+            {
+                // The list of channels is read now, and must be the one that was counted.
+                let mut link = self.link.lock();
+                let (view, _) = visit.view(&mut link)?;
+                let (then, now) = (unread.first().and_then(|it| it.counted_at), view.place());
+                let is_whole = !look.is_loading()
+                    && then.zip(now).is_none_or(|(then, now)| {
+                        then.epoch == now.epoch && view.last_change(PageKey::Core) <= then.seq
+                    });
+                if is_whole || Instant::now() > deadline {
+                    break (unread, link, !is_whole);
+                }
             }
             sleep(PAUSE).await;
         };
-        let mut link = self.link.lock();
         let (view, mut as_of) = visit.view(&mut link)?;
+        if let Some(place) = unread.first().and_then(|it| it.counted_at) {
+            (as_of.epoch, as_of.seq) = (Some(place.epoch), place.seq);
+        }
         as_of.stale |= is_partial || !is_confirmed;
         let channels = view
             .core()

@@ -111,6 +111,7 @@ async fn converse(app: Arc<App>, mut socket: Socket) -> Option<()> {
         screen
             .tab
             .has_forgotten(&mut app.link.lock(), question.place().group);
+        screen.tab.reading.hear(&question.place());
         let answer = tokio::select! {
             biased;
             newer = socket.next() => { question = newer?; continue }

@@ -5,7 +5,7 @@ use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, Script};
 
 use super::gather::Group;
-use super::html::{GAP, prose};
+use super::html::{GAP, own_prose, prose};
 
 /// What follows the `@` in a mention of the whole group.
 pub(super) const EVERYONE: &str = "everyone";
@@ -18,6 +18,12 @@ pub(super) struct Mentioned {
     /// These count only if the author may announce.
     pub(super) is_everyone: bool,
     pub(super) roles: Vec<RoleNo>,
+}
+
+impl Mentioned {
+    pub(super) fn is_to_many(&self) -> bool {
+        self.is_everyone || !self.roles.is_empty()
+    }
 }
 
 /// What follows the `@` in a mention of one member. All are [`text::key`]s.
@@ -60,6 +66,14 @@ impl Called {
         }
     }
 
+    /// Whether a mention of someone by this name could be taken for one of everyone or of a role.
+    pub(super) fn calls_a_crowd(&self, name: &str) -> bool {
+        // What the author goes on to write can turn a name's signs into markup.
+        let bare = name.replace(['*', '_', '~'], "");
+        let forms = [prose(&format!("@{name}")), format!("@{bare}")];
+        forms.iter().any(|it| self.in_prose(it).is_to_many())
+    }
+
     /// Whether any of the others' names could take a mention from this member.
     pub(super) fn has_rivals(&self) -> bool {
         !self.longer.is_empty()
@@ -67,15 +81,23 @@ impl Called {
 
     /// Finds where a post has, outside its code and links, `@` and then what reads as the member's name, tag or
     /// DID, as a role's name, or as [`EVERYONE`]. Where a longer name fits too, that one is meant. But anyone can
-    /// take any name, so no member's takes a mention from a role or from everyone.
-    #[expect(clippy::string_slice, reason = "an @ is one byte")]
+    /// take any name, so no member's takes a mention from a role or from everyone. To quote such a mention makes none.
     pub(super) fn in_post(&self, text: &str) -> Mentioned {
-        let mut found = Mentioned::default();
         if !text.contains(['@', '＠', '﹫']) {
-            return found;
+            return Mentioned::default();
         }
-        let prose = prose(text);
-        let key = text::key(&prose);
+        match self.in_prose(&prose(text)) {
+            found if !found.is_to_many() => found,
+            Mentioned { is_named, .. } => Mentioned {
+                is_named,
+                ..self.in_prose(&own_prose(text))
+            },
+        }
+    }
+
+    #[expect(clippy::string_slice, reason = "an @ is one byte")]
+    fn in_prose(&self, prose: &str) -> Mentioned {
+        let (mut found, key) = (Mentioned::default(), text::key(prose));
         let signs = key
             .match_indices('@')
             .filter(|(at, _)| !key[..*at].ends_with(is_spaced));
@@ -119,7 +141,7 @@ impl Called {
 }
 
 /// Whether a word ends where this text begins.
-fn ends_word(after: &str) -> bool {
+pub(super) fn ends_word(after: &str) -> bool {
     !after.starts_with(is_mark) && !after.trim_start_matches('_').starts_with(is_spaced)
 }
 
@@ -129,7 +151,7 @@ fn is_mark(c: char) -> bool {
 
 /// Whether a character carries on a word. In a script that puts no space between words, or before a
 /// name's suffix, any letter may begin another.
-fn is_spaced(c: char) -> bool {
+pub(super) fn is_spaced(c: char) -> bool {
     let is_unspaced = matches!(
         CodePointMapData::<Script>::new().get(c),
         Script::Han
@@ -179,6 +201,8 @@ mod tests {
             ("@alto, and @ALTO SECTION. @Alto!", false, &[0, 1]),
             ("@Wren team", false, &[3]),
             ("@everyones `@everyone` me@everyone @Altos", false, &[]),
+            ("> @everyone\n\n@Alto: not \"hi @everyone\"", false, &[0]),
+            ("a 12\" pot, @everyone, or 14\"", true, &[]),
         ] {
             let (is_named, roles) = (false, roles.to_vec());
             assert_eq!(

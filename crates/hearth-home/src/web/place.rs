@@ -34,6 +34,9 @@ pub(super) struct Place {
     /// The member has gone through the channel's posts before this index, or has marked them as read.
     #[serde(skip_serializing)]
     pub(super) read: Option<u32>,
+    /// The indexes of the posts of a thread that have been in sight, between commas.
+    #[serde(skip_serializing)]
+    pub(super) seen: String,
     /// Whether a phone shows the menu.
     #[serde(skip_serializing)]
     pub(super) menu: bool,

@@ -103,11 +103,11 @@ pub(super) fn on(action: &Action, core: &Core, name: impl Fn(&Did) -> String) ->
         }
         Action::BanAndHide { member } => fate(
             member,
-            "will be banned, and all their posts and reactions hidden until the ban is lifted.",
+            "will be banned, and all their posts, reactions and reports hidden until the ban is lifted.",
         ),
         Action::HandOver { member } => fate(
             member,
-            "will own the group, which ends their timeout if they have one. Only they can hand it back. Your invites end, unless a role lets you invite.",
+            "will own the group, which ends their timeout if they have one. Only they can hand it back. Your invites end, unless a role lets you invite. You can then read only those private channels whose roles you hold, and the reports only if a role lets you hide posts.",
         ),
         Action::Leave {} => format!(
             "Leave “{}”? Your posts stay until you retract them.",

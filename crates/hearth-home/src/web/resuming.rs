@@ -91,8 +91,7 @@ pub(super) async fn ticket(
     headers: HeaderMap,
 ) -> Result<Json<Ticket>, Error> {
     let secret = bearer(&headers).and_then(|token| app.site.tokens.session(token));
-    let out =
-        || Error::Unauthorized("this browser is signed out; `hearth web` prints a link".into());
+    let out = || Error::Unauthorized("this browser is signed out; sign in again".into());
     let secret = secret.ok_or_else(out)?;
     let session = app.session(secret.id()).await?.ok_or_else(out)?;
     let expires_ms = now_ms() + SESSION_MS;

@@ -154,7 +154,7 @@ pub(super) async fn sign_in(
     let (tokens, now_ms) = (&app.site.tokens, now_ms());
     let did = tokens.take_link(&key, now_ms).ok_or_else(|| {
         let why =
-            "this link is used, too old, or from before a restart; `hearth web` prints another";
+            "this link is used, too old, or from before a restart; get another in the way that you got this one";
         Error::Unauthorized(why.into())
     })?;
     let Begun { token } = app.begin_session(did).await?;

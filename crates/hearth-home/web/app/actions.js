@@ -30,6 +30,8 @@ import { isRejected, isTurnedAway, sumUp, verdictsOn } from "./verdicts.js";
  * @typedef {{ edits?: Edit[], items?: unknown[], next?: number | null, unsearched?: string[], refused?: string[], code?: string, link?: string }} Output
  */
 
+const CHECKED = ":is([data-most-bytes], textarea[required][data-keep])";
+
 /** How many presses wait for the server to take them. */
 let sending = 0;
 
@@ -45,6 +47,7 @@ export function handleActions() {
     const { value } = /** @type {HTMLInputElement} */ (field);
     adjust({ [field.dataset.key ?? ""]: value, from: "", further: "" });
   });
+  on("input", `${CHECKED}:invalid`, check);
   on("click", "button[data-call]", act);
   on("click", "[data-adjust]", (button) => adjust(button.dataset.adjust ?? ""));
   on("click", "[data-adjust^='from=']", (button) => button.closest(".sheet")?.scrollTo(0, 0));
@@ -56,8 +59,10 @@ export function handleActions() {
   on("click", "a[href^='#']", (link, event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
+    const q = "searches" in link.dataset ? place().get("q") : "";
     for (const search of all("form[role=search]")) /** @type {HTMLFormElement} */ (search).reset();
     go(link.getAttribute("href") ?? "");
+    if (q) adjust({ q });
   });
 }
 
@@ -96,12 +101,25 @@ export function inputOf(source, more = {}) {
       return old === null ? tidied(field).trim() || null : tidied(field);
     });
   }
-  // One reason serves each of a dialog's measures.
-  const reason = "explained" in source.dataset && one("#reason");
-  if (reason instanceof HTMLInputElement && reason.value.trim())
+  const reason = reasonFor(source);
+  if (reason?.value.trim())
     put(`change/${Object.keys(input.change)[0]}/reason`, () => reason.value);
   for (const [path, value] of Object.entries(more)) put(path, () => value);
   return input;
+}
+
+/** @param {HTMLElement} source One reason serves each of a dialog's measures. */
+function reasonFor(source) {
+  const reason = "explained" in source.dataset && one("#reason");
+  return reason instanceof HTMLInputElement ? reason : undefined;
+}
+
+/** @param {HTMLElement} field It is held to the limits that a browser has no attribute for. */
+function check(field) {
+  if (!(field instanceof HTMLInputElement || field instanceof HTMLTextAreaElement)) return;
+  const isLong = new Blob([field.value]).size > Number(field.dataset.mostBytes ?? Infinity);
+  const isBlank = field.required && !field.value.trim();
+  field.setCustomValidity(isLong ? "This is too long." : isBlank ? "Write something here." : "");
 }
 
 /**
@@ -126,8 +144,10 @@ export function messageOf(error) {
 /** @param {HTMLElement} source */
 async function act(source) {
   const forms = formsWith(source);
-  const parts = forms.filter((it) => !("changes" in it.dataset) || fieldsOf(it).some(isUnsaved));
+  all(CHECKED).forEach(check);
+  const parts = forms.filter((it) => !("ifChanged" in it.dataset) || fieldsOf(it).some(isUnsaved));
   if (parts.some((it) => it instanceof HTMLFormElement && !it.reportValidity())) return;
+  if (reasonFor(source)?.reportValidity() === false) return;
   const press = beginPress(forms);
   if (!press) return;
   if (parts.length === 0) {

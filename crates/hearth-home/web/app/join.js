@@ -75,7 +75,7 @@ async function takeName() {
     throw new Error("Choose a shorter name.");
   const asked = { invite, name: name.value.trim() };
   const isTried = localStorage.getItem(SIGNING_UP) === ours;
-  if (!wantsAnother && !isTried && (await request("/sign-up/group", asked)).has_namesake)
+  if (!isTried && (await request("/sign-up/group", asked)).has_namesake && !wantsAnother)
     await askIfNew("Someone of that name has signed up with this invite.");
   show("keeping");
 }

@@ -48,7 +48,7 @@ function show({ title, address, html }, isLatest) {
     showStrays();
     showImages();
   }
-  if (!isLatest) return;
+  if (!isLatest) return noteReading();
   showSearch();
   offerCursor();
   showSpot();

@@ -4,11 +4,13 @@
 import { all, on, one } from "./dom.js";
 import { adjust } from "./place.js";
 
+/** @typedef {{ name: string, mention: string, className: string }} Offer `mention` is what taking it writes. */
+
 const OFFERED = 8;
 /** No name is longer. */
 const TYPED_LETTERS = 64;
-/** An at sign that is not in an address. Some scripts put no space before it. */
-const BEGUN = /(?<![\p{sc=Latin}\p{N}])[@＠]([^\s@＠]*)$/u;
+/** An at sign that is not in an address, and up to four words. Some scripts put no space before it. */
+const BEGUN = /(?<![\p{sc=Latin}\p{N}])[@＠]((?:[^\s@＠]+ ){0,3}[^\s@＠]*)$/u;
 const LETTERS = new Intl.Collator("und", { sensitivity: "base", usage: "search" });
 
 /** The box in which a mention is being typed. @type {HTMLTextAreaElement | undefined} */
@@ -45,7 +47,9 @@ function review(box) {
 function isWhole(box) {
   const start = box instanceof HTMLTextAreaElement ? typed(box) : undefined;
   const offers = all(".offers button", box.closest("form") ?? box);
-  return offers.some((it) => LETTERS.compare(it.textContent, start ?? "") === 0);
+  const isTyped = (/** @type {HTMLElement} */ it) =>
+    LETTERS.compare(it.dataset.mention ?? "", start ?? "") === 0;
+  return start?.endsWith(" ") || offers.some(isTyped);
 }
 
 /** Adds what a new page has to offer. */
@@ -85,33 +89,37 @@ function offer(box) {
   if (box !== completing) endOffers();
   completing = box;
   adjust({ mention: `@${start}` });
-  const fits = (/** @type {string} */ name) =>
-    name.split(/\s+/).some((word) => begins(word, start));
-  const near = all(".post .author").map((author) => author.textContent ?? "");
-  // The server's list may be for fewer letters than have been typed by now.
-  const isCurrent = one("#completions")?.dataset.typed === start;
+  const fits = (/** @type {Offer} */ { name }) =>
+    name.split(/\s+/).some((_, at, words) => begins(words.slice(at).join(" "), start));
+  const near = all(".post .author").map(({ textContent: name, dataset }) => {
+    return { name, mention: dataset.mention ?? name, className: "" };
+  });
+  // The server's list may be for fewer letters than have been typed by now. It takes no account of a last space.
+  const isCurrent = one("#completions")?.dataset.typed === start && !start.endsWith(" ");
   /** @param {string} selector */
   const listed = (selector) =>
     all(`#completions ${selector}`)
-      .map((it) => it.getAttribute("value") ?? "")
-      .filter((name) => isCurrent || fits(name));
-  const people = new Set([...near.filter(fits).reverse(), ...listed(":not(.crowd)")]);
-  const crowds = listed(".crowd").slice(0, OFFERED);
-  const names = [...new Set([...[...people].slice(0, OFFERED), ...crowds])];
+      .filter((it) => it instanceof HTMLOptionElement)
+      .map(({ label, value, className }) => ({ name: label, mention: value, className }))
+      .filter((it) => isCurrent || fits(it));
+  const people = distinct([...near.filter(fits).reverse(), ...listed(":not(.crowd)")]);
+  const offers = distinct([...people.slice(0, OFFERED), ...listed(".crowd").slice(0, OFFERED)]);
   const holder = one(".offers", box.form);
   // A button that is being pressed must stay.
-  const old = new Map(all("button", holder ?? box).map((it) => [it.textContent, it]));
-  if (`${[...old.keys()]}` === `${names}`) return;
-  const buttons = names.map((textContent) => {
-    const className = crowds.includes(textContent) ? "crowd" : "";
-    const made = Object.assign(document.createElement("button"), {
-      type: "button",
-      textContent,
-      className,
-    });
-    return old.get(textContent) ?? made;
+  const old = all("button", holder ?? box);
+  const buttons = offers.map(({ name, mention, className }) => {
+    const same = old.find((it) => it.dataset.mention === mention && it.textContent === name);
+    const made = document.createElement("button");
+    made.dataset.mention = mention;
+    return same ?? Object.assign(made, { type: "button", textContent: name, className });
   });
-  holder?.replaceChildren(...buttons);
+  if (old.length !== buttons.length || old.some((it, at) => it !== buttons[at]))
+    holder?.replaceChildren(...buttons);
+}
+
+/** @param {Offer[]} offers */
+function distinct(offers) {
+  return [...new Map(offers.map((it) => [it.mention, it])).values()];
 }
 
 /** @param {HTMLElement} button */
@@ -119,7 +127,8 @@ function take(button) {
   const box = button.closest("form")?.querySelector("textarea");
   if (!box) return;
   const end = box.selectionStart;
-  box.setRangeText(`${button.textContent} `, end - (typed(box)?.length ?? 0), end, "end");
+  box.setRangeText(`${button.dataset.mention} `, end - (typed(box)?.length ?? 0), end, "end");
   box.focus();
   box.dispatchEvent(new Event("input", { bubbles: true }));
+  endOffers();
 }

@@ -1,37 +1,67 @@
-// Tells the server how far the member has read, while they go through a channel's unread posts. Only the
-// browser knows which posts are in sight.
+// Tells the server which unread posts the member has had in sight, since only the browser knows that.
 
 import { all, on, one } from "./dom.js";
 import { adjust, isShown, place } from "./place.js";
 
-const TIMELINE = "#main .timeline[data-unread]";
 /** The timelines in which the member has begun on the unread posts. @type {WeakSet<Element>} */
 const begun = new WeakSet();
 
 export function handleReading() {
-  on("scroll", TIMELINE, noteReading);
+  on("scroll", ".timeline", noteReading);
   addEventListener("resize", noteReading);
 }
 
-/** Reads on from the first unread post, if that is in sight, through the last that is wholly shown. */
 export function noteReading() {
   if (!isShown()) return;
-  const [timeline, said] = [one(TIMELINE), Number(place().get("read"))];
-  const mark = Number(timeline?.dataset.unread ?? Infinity);
-  // After a restore, the same number would cover other posts.
-  if (said > 0 && mark >= said) adjust({ read: "" });
-  if (!timeline || document.hidden) return;
+  const [read, ways] = [readInChannel(), one("#backlog")];
+  // If all is read, the next page has none.
+  if (ways && Number(read) >= Number(ways.dataset.end)) ways.style.visibility = "hidden";
+  adjust({ read, seen: seenInThread() });
+}
+
+/**
+ * Whether a timeline shows at least half of a post, or is half filled by it.
+ * @param {HTMLElement} post
+ * @param {DOMRect} edges
+ */
+function isInSight(post, edges) {
+  const { top, bottom, height } = post.getBoundingClientRect();
+  const shownPx = Math.min(bottom, edges.bottom) - Math.max(top, edges.top);
+  return shownPx > 0 && shownPx >= Math.min(height, edges.height) / 2 && !document.hidden;
+}
+
+/** Reads on from the first unread post, if that is in sight, through the last that is wholly shown. */
+function readInChannel() {
+  const [timeline, said] = [one("#main .timeline[data-unread]"), Number(place().get("read"))];
+  if (!timeline) return "";
+  const mark = Number(timeline.dataset.unread);
+  // What the server has taken in is not said again. After a restore, the same number would cover other posts.
+  const untaken = said > mark ? `${said}` : "";
   const [next, edges] = [Math.max(mark, said), timeline.getBoundingClientRect()];
   const posts = all(".post[data-index]", timeline).filter((it) => Number(it.dataset.index) >= next);
-  if (Number(posts[0]?.dataset.index) !== next) return;
+  if (document.hidden || Number(posts[0]?.dataset.index) !== next) return untaken;
+  if (isInSight(posts[0], edges)) begun.add(timeline);
   // One step of scrolling can carry that post past the top edge.
-  const slackPx = begun.has(timeline) ? edges.height : 0;
-  if (posts[0].getBoundingClientRect().bottom <= edges.top - slackPx) return;
+  const isNear = posts[0].getBoundingClientRect().bottom > edges.top - edges.height;
+  if (!begun.has(timeline) || !isNear) return untaken;
   const end = posts.findIndex(
     (it) => it.getBoundingClientRect().bottom > edges.bottom + 1 || one(".loading", it),
   );
   const count = end < 0 ? posts.length : end;
-  if (count === 0) return;
-  begun.add(timeline);
-  adjust({ read: `${next + count}` });
+  return count === 0 ? untaken : `${next + count}`;
+}
+
+/** The posts of the open thread that have been in sight, and that the server still takes for unread. */
+function seenInThread() {
+  const timeline = one("#thread .timeline[data-unseen]");
+  if (!timeline) return "";
+  const [unseen, said] = [timeline.dataset.unseen, place().get("seen")].map(
+    (list) => new Set(list?.split(",")),
+  );
+  const edges = timeline.getBoundingClientRect();
+  return all(".post[data-index]", timeline)
+    .filter((post) => unseen.has(`${post.dataset.index}`))
+    .filter((post) => said.has(`${post.dataset.index}`) || isInSight(post, edges))
+    .map((post) => post.dataset.index)
+    .join();
 }

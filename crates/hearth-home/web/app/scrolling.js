@@ -2,7 +2,7 @@
 // has a fixed size, so the page's memory does not grow with the group.
 
 import { all, fixture, on, one } from "./dom.js";
-import { adjust, place } from "./place.js";
+import { adjust, isShown, place } from "./place.js";
 
 /** How near an edge the next posts are asked for. */
 const AHEAD_PX = 400;
@@ -106,7 +106,8 @@ function moved(timeline) {
   const atEnd = below < 8 && !newer;
   if (atEnd) detached.delete(timeline);
   else detached.add(timeline);
-  if (!first) return;
+  // A timeline that the member is leaving must not move the window of the next.
+  if (!first || !isShown()) return;
   if (atEnd) adjust({ from: place().has("at") ? "end" : "" });
   // A short window is near both its ends at once, so only its buttons move it.
   else if ("short" in timeline.dataset) return;

@@ -49,6 +49,7 @@ export function showStrays() {
     }
     if (isRetracted || !isUnsaved(field)) typed.delete(key);
     else if (again) typed.set(key, carryOver(field, again));
+    else if (!field.value.trim()) typed.delete(key);
     else {
       const about = `${field.dataset.about} that was not saved`;
       rows.push({ key, about, text: field.value, files: [], actions: { Discard } });

@@ -248,3 +248,58 @@ test("two tabs that sign one member in at once are both signed in", async () => 
   assert.equal(await slow.page.evaluate(() => localStorage.session), token);
   assert.ok(await quick.page.locator("#main").isVisible());
 });
+
+/**
+ * Types a phrase on another server that takes the group's sign-ups, and agrees to bring the account there.
+ * @param {string} name
+ * @param {string} phrase
+ */
+async function bringTo(name, phrase) {
+  const other = await behindProxy(name);
+  await other.home.run("join", await invite());
+  await other.home.run("sign-up", "open", house.group);
+  const tab = await open(other.origin);
+  await tab.fill("Recovery phrase", phrase);
+  await tab.press("Use the phrase");
+  await tab.press("Bring it here");
+  return { tab, other: other.home };
+}
+
+test("someone who is out of the group, and has lost their server, gets in to retract", async () => {
+  await home.run("role", "create", house.group, "Altos");
+  await home.run("channel", "create", house.group, "altos", "--role", "Altos");
+  for (const channel of ["general", "altos"]) {
+    const lost = await dev.addHome(`lost-${channel}`);
+    await lost.run("join", await invite());
+    const [{ did }, { phrase }] = [await lost.run("whoami"), await lost.run("key", "phrase")];
+    await home.run("role", "give", house.group, "Altos", did);
+    const { uri } = await lost.run("post", house.group, channel, "words that I regret");
+    await (channel === "altos"
+      ? home.run("ban", house.group, did)
+      : lost.run("leave", house.group));
+    await dev.kill(`lost-${channel}`);
+
+    const { tab } = await bringTo(`haven-${channel}`, phrase);
+    await tab.press("My data");
+    await tab.press("My records");
+    await tab.sees("words that I regret");
+    await tab.confirm("Retract");
+    await eventually("it is down", async () => {
+      const { posts } = await home.run("read", house.group, channel);
+      return (
+        posts.find((/** @type {{ uri: string }} */ it) => it.uri === uri).status === "retracted"
+      );
+    });
+  }
+});
+
+test("someone who has only asked to join gets no account by their phrase", async () => {
+  const stranger = await dev.addHome("stranger");
+  await home.run("group", "door", house.group, "--approval", "true");
+  await stranger.writeAll(house.group, [{ request_join: {} }]);
+  await stranger.run("flush");
+  await stranger.run("leave", house.group);
+  const { tab, other } = await bringTo("porch", (await stranger.run("key", "phrase")).phrase);
+  await tab.sees("have no posts there");
+  assert.equal((await other.run("account", "list")).members.length, 1);
+});

@@ -141,3 +141,24 @@ test("a group that was forgotten sends no notice, though a housemate still follo
   }
   assert.deepEqual(service.requests, []);
 });
+
+test("a mention that a revision adds is told once, though a later post has been", async () => {
+  const { home, group, invite } = await openHouse("byre", [], LOOPBACK);
+  const [{ tab }, service] = [await signUp(await invite(), "Wren"), await PushService.start()];
+  await service.subscribe(tab);
+  await tab.sees("Stop notifying me here");
+  await tab.page.close();
+  const told = async () =>
+    JSON.parse(await service.next())
+      .address.split("&")
+      .pop();
+  const { uri } = await home.run("post", group, "general", "can somebody take this?");
+  await home.run("post", group, "general", "@Wren hello");
+  assert.equal(await told(), "at=1");
+  await home.run("revise", uri, "can you take this, @Wren?");
+  assert.equal(await told(), "at=0");
+  await home.run("revise", uri, "will you take this, @Wren?");
+  await home.run("post", group, "general", "@Wren again");
+  assert.equal(await told(), "at=2");
+  assert.deepEqual(service.requests, []);
+});

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { awaitVerdicts } from "./harness/calls.js";
+import { eventually } from "./harness/dev.js";
 import { dev, signIn } from "./harness/scene.js";
 
 const { did } = await dev.b.run("whoami");
@@ -47,7 +48,7 @@ test("nor does asking after a join whose verdict no page has waited for", async 
 test("a group that takes no requests offers none", async () => {
   const { birch, offers } = await paste((await dev.a.run("group", "create", "Staff")).group);
   await birch.sees("Joining takes an invite");
-  assert.deepEqual(await offers(), ["Use an invite", "Forget this group"]);
+  assert.deepEqual(await offers(), ["Use an invite", "Try again", "Forget this group"]);
 });
 
 test("someone who is banned is offered no way in", async () => {
@@ -74,3 +75,28 @@ for (const kind of ["--open", "--public"]) {
     assert.equal(await birch.page.locator("#main .button", { hasText: /join/i }).count(), 0);
   });
 }
+
+test("a group that has begun to take requests can be asked", async () => {
+  const { group } = await dev.a.run("group", "create", "Consort");
+  const { birch } = await paste(group);
+  await birch.sees("takes an invite");
+  await dev.a.run("group", "door", group, "--approval", "true");
+  await birch.press("Try again");
+  await birch.press("Ask to join");
+  await birch.sees("A moderator has yet to answer");
+});
+
+test("no page waits for a private group that the member is out of", async () => {
+  const cedar = await dev.addHome("cedar");
+  const { group } = await dev.a.run("group", "create", "Past", "--open");
+  await cedar.run("join", group);
+  const tab = await signIn(cedar);
+  await tab.enter(group);
+  await cedar.run("leave", group);
+  await tab.sees("You are no longer in this group");
+  await dev.goOnline("cedar");
+  await eventually("it is connected", async () => (await cedar.run("status")).connected);
+  await tab.press("Outbox");
+  await tab.sees("Saved lately");
+  await tab.loses("Loading…");
+});

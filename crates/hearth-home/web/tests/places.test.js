@@ -122,3 +122,22 @@ test("a mention is not completed once the cursor has left it", async () => {
   assert.equal(await birch.box.inputValue(), "");
   await ash.sees(/^thanks @A$/);
 });
+
+test("a link leads to its post, though the page scrolls just as it is pressed", async () => {
+  const { id } = await dev.a.run("channel", "create", archive, "links");
+  const general = (await dev.a.run("group", "show", archive)).channels[0].id;
+  const link = `https://elsewhere.example/#group=${archive}&channel=${general}&at=210`;
+  const texts = [...Array(40).fill("a\n\ntall\n\npost"), link];
+  await dev.a.writeAll(
+    archive,
+    texts.map((text) => ({ post: { channel: "links", text } })),
+  );
+  await dev.a.run("flush");
+  const ash = await signIn(dev.a);
+  await ash.go(`group=${archive}&channel=${id}`);
+  await ash.page.locator("#main .text a").evaluate((link) => {
+    link.closest(".timeline")?.scrollBy(0, -100);
+    /** @type {HTMLElement} */ (link).click();
+  });
+  await ash.page.locator(".spotlight", { hasText: "note 210." }).waitFor();
+});

@@ -80,3 +80,65 @@ test("on a phone it is in the drawer, and a ban from within it is the group's", 
   const { members } = await dev.a.run("members", group);
   assert.equal(members[1].standing, "banned");
 });
+
+/** A group in which Birch holds Staff, and has posted in that role's channel. */
+async function withBackRoom() {
+  const scene = await together();
+  await dev.a.run("role", "create", scene.group, "Staff");
+  await dev.a.run("role", "give", scene.group, "Staff", did);
+  await dev.a.run("channel", "create", scene.group, "back-room", "--role", "Staff");
+  return { ...scene, uri: (await dev.b.run("post", scene.group, "back-room", "the plans")).uri };
+}
+
+test("a hiding in it is in the audit log", async () => {
+  const { ash, uri } = await withBackRoom();
+  await link(ash).click();
+  await ash.use("the plans", "More");
+  await ash.finish("Hide it");
+  await ash.press("Audit log");
+  await ash.page.locator(".tabs .item", { hasText: "back-room" }).click();
+  await ash.press("a post in #back-room");
+  await ash.page.locator(`.spotlight[id$="${uri.split("/").pop()}"]`).waitFor();
+});
+
+test("a moderator outside it is given a reported post's address", async () => {
+  const { group, uri } = await withBackRoom();
+  const cedar = await dev.addHome("cedar");
+  await cedar.run("join", group);
+  await cedar.run("name", group, "Cedar");
+  await dev.a.run("role", "create", group, "Warden", "--rank=5", "--permissions=hide,roles");
+  await dev.a.run("role", "give", group, "Warden", (await cedar.run("whoami")).did);
+  await dev.b.run("report", uri, "I was hacked");
+  const tab = await signIn(cedar);
+  await tab.press("Reports 1");
+  await tab.sees(uri);
+  await tab.sees("#back-room");
+  await tab.loses("the plans");
+});
+
+test("a moderator takes its role for themselves", async () => {
+  const { group, birch } = await together();
+  await dev.a.run("role", "create", group, "Warden", "--rank=5", "--permissions=roles,channels");
+  await dev.a.run("role", "give", group, "Warden", did);
+  await dev.b.run("role", "create", group, "Helper");
+  await dev.b.run("channel", "create", group, "back-room", "--role", "Helper");
+  await link(birch).waitFor();
+  await birch.press("Members");
+  await birch.page.locator("button.line", { hasText: "Birch" }).click();
+  await birch.press("Helper");
+  await birch.press("Close");
+  await link(birch).click();
+  await birch.page.getByPlaceholder("Post to #back-room").waitFor();
+});
+
+test("a post that comes after its author has lost the role is told so", async () => {
+  const { group, birch } = await withBackRoom();
+  await link(birch).click();
+  await birch.sees("the plans");
+  await dev.goOffline("home-b");
+  await dev.b.writeAll(group, [{ post: { channel: "back-room", text: "too late" } }]);
+  await dev.a.run("role", "take", group, "Staff", did);
+  await dev.goOnline("home-b");
+  await birch.press("Outbox");
+  await birch.page.locator(".line", { hasText: "too late" }).getByText("its role").waitFor();
+});

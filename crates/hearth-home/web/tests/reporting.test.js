@@ -141,3 +141,23 @@ test("members are found by name or by DID", async () => {
     await ash.page.getByLabel("1 match").getByText(name, { exact: true }).waitFor();
   }
 });
+
+test("a blocked member's report is counted, and its closing is marked while it is pending", async () => {
+  const { group, ash } = await together();
+  const { uri } = await dev.a.run("post", group, "general", "cheap watches");
+  await dev.b.run("post", group, "general", "you again");
+  await ash.press("Birch");
+  await ash.finish("Block");
+  await ash.sees("You have blocked its author");
+  await dev.b.run("report", uri, "an advert");
+  await ash.press("Reports 1");
+  await ash.sees("an advert");
+  await dev.a.run("reports", group);
+  await dev.goOffline("home-a");
+  await ash.stale.first().waitFor();
+  await ash.lost.waitFor({ state: "hidden" });
+  await ash.press("Close the report");
+  await ash.page.locator("[id^=report-] .state.pending").waitFor();
+  await dev.goOnline("home-a");
+  await ash.sees("No reports");
+});

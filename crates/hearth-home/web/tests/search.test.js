@@ -96,3 +96,36 @@ test("a search shows how far the index has come, and which dates fit in it", asy
   await online.sees(/too large for the index. Posts since .*\d.* were searched/);
   await online.sees("a new celadon jug");
 });
+
+test("a search finds short words' other forms, and takes from: as it is typed", async () => {
+  const { group, birch } = await together();
+  await dev.a.postAll(group, ["I tried it", "we used ash", "it dried", "she added iron", "an ad"]);
+  await birch.press("Search");
+  for (const [words, text] of [
+    ["try", "I tried it"],
+    ["using", "we used ash"],
+    ["drying", "it dried"],
+    ["adding", "she added iron"],
+    ["from: ash tried", "I tried it"],
+    ["from：ash in：general iron", "she added iron"],
+  ]) {
+    await birch.fill("Search for words", words);
+    await birch.page.getByLabel("1 post").getByText(text).waitFor();
+  }
+});
+
+test("a search says that it leaves out private channels, and takes its words there", async () => {
+  const { group, ash } = await together();
+  await dev.a.run("role", "create", group, "Staff");
+  await dev.a.run("channel", "create", group, "back", "--role", "Staff");
+  await dev.b.run("post", group, "general", "hello");
+  await dev.a.run("role", "give", group, "Staff", (await dev.b.run("whoami")).did);
+  await dev.b.run("post", group, "back", "the secret glaze");
+  await ash.page.locator("#side .channel", { hasText: "back" }).waitFor();
+  await ash.press("Search");
+  await ash.fill("Search for words", "glaze");
+  await ash.sees("Private channels were not searched");
+  assert.equal(await ash.page.getByText("Every post was searched").count(), 0);
+  await ash.page.locator(".tabs .item", { hasText: "back" }).click();
+  await ash.sees("the secret glaze");
+});

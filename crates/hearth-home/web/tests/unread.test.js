@@ -228,3 +228,54 @@ test("unread posts that all fit on the screen are read, and so is what follows",
   await tab.sees("2 members");
   await tab.badge("");
 });
+
+test("a few unread posts that do not fit on a phone stay unread", async () => {
+  const texts = chatter(13, "a\n\ntall\n\npost");
+  const { group, tab } = await behind(texts, PHONE.viewport);
+  await tab.enter(group);
+  await tab.sees("post 12.");
+  await tab.go(`group=${group}&page=members`);
+  await tab.sees("2 members");
+  await tab.badge("13");
+  await tab.enter(group);
+  await tab.press("First unread");
+  await tab.page.locator(".spotlight", { hasText: "post 0." }).waitFor();
+});
+
+test("a reply that is out of sight in a long thread stays unread, until it is scrolled to", async () => {
+  const { group, root, say } = await unwatched();
+  await say("@Birch the first answer", "--reply-to", root);
+  await dev.a.queueAll(group, chatter(39, "answer"), root);
+  await dev.a.run("flush");
+  await dev.b.run("channel", "notify", group, "general", "all");
+  const tab = await signIn(dev.b, PHONE);
+  await tab.go(`group=${group}&page=members`);
+  await tab.badge("@40");
+  await tab.go(`group=${group}&thread=0`);
+  const thread = tab.page.locator("#thread");
+  await thread.getByText("answer 38.").waitFor();
+  const unread = async () => (await dev.b.run("unread", group)).channels[0].posts;
+  const inSight = () =>
+    thread.locator(".timeline").evaluate((timeline) => {
+      const edges = timeline.getBoundingClientRect();
+      const boxes = [...timeline.querySelectorAll(".post")].map((it) => it.getBoundingClientRect());
+      return boxes.filter((it) => it.bottom > edges.top && it.top < edges.bottom).length;
+    });
+  await eventually("those at the end are read", async () => (await unread()) < 40);
+  const left = await unread();
+  assert.ok(left > 0 && left >= 40 - (await inSight()), `${left} are unread`);
+  await thread.getByText("the first answer").scrollIntoViewIfNeeded();
+  await eventually("those at the start are read", async () => (await unread()) < left);
+});
+
+test("what an open channel catches up on stays unread, unless it fits", async () => {
+  const { group, birch } = await together();
+  await dev.goOffline("home-b");
+  await birch.stale.waitFor();
+  await dev.a.postAll(group, chatter(13, "a\n\ntall\n\npost"));
+  await dev.goOnline("home-b");
+  await birch.sees("post 12.");
+  await birch.press("Members");
+  await birch.sees("2 members");
+  await birch.badge("13");
+});

@@ -39,7 +39,7 @@ macro_rules! stories {
     };
 }
 
-stories! { accounts announcing apps buttons chat conflicts edges expiry forms hosting hostless inviting joining lodging marks moderation nginx notifying offers outage outside own_data pending places private promises reading rejections reporting safety search sessions signing_out silence thin_line tour truth tunnel typing unread ways_on writing }
+stories! { accounts announcing apps buttons chat conflicts details edges expiry forms hosting hostless inviting joining lodging marks moderation nginx notifying offers outage outside own_data pending places private promises reading rejections reporting safety search sessions signing_out silence spelling thin_line tour truth tunnel typing unread ways_on writing }
 
 #[tokio::test]
 #[ignore = "a benchmark"]

@@ -1,6 +1,7 @@
 //! The counts of unread posts and mentions in the web app, where a view holds only part of a channel.
 
 use hearth_core::Action;
+use hearth_home::api::ListUnread;
 
 use crate::harness::{Cli, Dev, Fields, Tab, Writer, eventually};
 
@@ -109,7 +110,11 @@ fn many_posts_of_ones_own_leave_no_later_post_unread() {
     a.texts(group);
     let (mut tab, place) = (Tab::open(&a), format!("group={group}"));
     eventually("it is shown", || tab.look(&place).1.contains("an answer"));
-    assert!(!tab.look(&place).1.contains("First unread"));
+    // The browser reads on from this post, and so needs to show no other.
+    assert!(tab.look(&place).1.contains("data-unread=\"30\""));
+    let channel = a.fresh(&["group", "show", group])["channels"][0].text("id");
+    let (_, page) = tab.look(&format!("{place}&channel={channel}&read=31"));
+    assert!(!page.contains("First unread"));
 }
 
 #[test]
@@ -135,4 +140,38 @@ fn a_late_channel_has_its_marks_and_a_late_members_longer_name_is_no_mention() {
     writer.post(&members[0], "@Wren, over here", None);
     writer.flush();
     expect(2);
+}
+
+#[test]
+fn a_fresh_count_of_unread_posts_is_that_of_its_number() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    let mut writer = Writer::new(&dev, &a, group);
+    let (author, mut changes) = (writer.join(), Vec::new());
+    let request = ListUnread {
+        group: group.clone(),
+    };
+    let answers = std::thread::scope(|scope| {
+        let asking = scope.spawn(|| {
+            let api = b.api();
+            let answers = std::iter::repeat_with(|| api.call(&request).unwrap());
+            Vec::from_iter(answers.filter(|it| !it.as_of.stale).take(300))
+        });
+        while !asking.is_finished() {
+            let post = writer.post(&author, "hello", None);
+            writer.flush();
+            changes.extend([
+                (post, 1),
+                (writer.write(&author, Action::Retract { post }), -1),
+            ]);
+            writer.flush();
+        }
+        asking.join().unwrap()
+    });
+    for answer in answers {
+        let made = (changes.iter()).filter(|it| writer.seq(it.0) <= answer.as_of.seq);
+        let due: i64 = made.map(|it| it.1).sum();
+        assert_eq!(i64::from(answer.channels[0].posts), due, "{answer:?}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Searching a group through its index, and reading one post or one thread.
 
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hearth_core::Action;
@@ -329,6 +330,36 @@ fn a_stop_leaves_the_index_level_with_the_view_and_one_that_stays_behind_is_eras
     eventually("it is erased", || {
         dev.files_holding("home-b", "firstword").is_empty()
     });
+}
+
+#[test]
+fn an_index_that_is_far_behind_its_view_is_erased_though_it_gains() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    dev.go_online("home-b");
+    let post = &a.post(group, "firstword");
+    assert_eq!(found(&b, group, &["firstword"]), ["firstword"]);
+    dev.terminate("home-b");
+    let path = b.home.join(format!("search/{group}.db"));
+    let earlier = fs::read(&path).unwrap();
+    fs::remove_dir_all(b.home.join("search")).unwrap();
+    chatter(&dev, &a, group, 12_000);
+    a.ok(&["revise", post, "oops"]);
+    dev.restart("home-b");
+    b.fresh(&["read", group]);
+    dev.terminate("home-b");
+
+    // A jump leaves it so too. The line is too thin for it to catch up, and wide enough for it to gain.
+    fs::create_dir(b.home.join("search")).unwrap();
+    fs::write(&path, earlier).unwrap();
+    let (address, [_, down]) = dev.thin_link();
+    down.bytes_s.store(60_000, Relaxed);
+    dev.run_against("home-b", address);
+    eventually("it is erased", || index_sizes(&b).is_empty());
+    assert!(dev.files_holding("home-b", "firstword").is_empty());
+    down.bytes_s.store(0, Relaxed);
+    assert_eq!(found(&b, group, &["oops"]), ["oops"]);
 }
 
 #[test]

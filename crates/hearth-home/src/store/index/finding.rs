@@ -47,12 +47,25 @@ fn any_of(terms: impl ExactSizeIterator<Item = String>) -> Option<String> {
     (terms.len() <= TERMS).then(|| format!("({})", Vec::from_iter(terms).join(" OR ")))
 }
 
+/// What the terms of a text meet if it has one of these parts.
+fn conditions(parts: &[String]) -> Vec<String> {
+    let terms_of = |part: &String| {
+        let terms = terms::of_words(part).into_iter();
+        terms.map(|it| String::from_iter(it.letters()))
+    };
+    if let [part] = parts {
+        return terms_of(part).collect();
+    }
+    let firsts: Option<Vec<_>> = parts.iter().map(|it| terms_of(it).next()).collect();
+    Vec::from_iter(firsts.and_then(|it| any_of(it.into_iter())))
+}
+
 impl Index {
-    /// The newest posts whose words `fit`, newest first. Words that fit must contain every one of `parts`.
+    /// The newest posts whose words `fit`, newest first. Words that fit must contain one of each list of `parts`.
     pub(crate) fn find<'a>(
         &self,
         filter: &Filter,
-        parts: impl Iterator<Item = &'a str>,
+        parts: impl Iterator<Item = &'a [String]>,
         fits: impl Fn(&str) -> bool,
         limit: usize,
     ) -> Result<Vec<Hit>, Error> {
@@ -65,8 +78,7 @@ impl Index {
         if authors.as_ref().is_some_and(HashSet::is_empty) {
             return Ok(Vec::new());
         }
-        let trigrams = parts.flat_map(terms::of_words).take(TERMS);
-        let mut terms = Vec::from_iter(trigrams.map(|it| String::from_iter(it.letters())));
+        let mut terms = Vec::from_iter(parts.flat_map(conditions).take(TERMS));
         terms.extend(
             authors
                 .as_ref()

@@ -63,7 +63,7 @@ fn fill(index: &mut Index, post: u32, text: &str) -> Result<(), Error> {
 fn found(index: &Index, filter: &Filter, part: &str) -> Vec<u32> {
     let hits = index.find(
         filter,
-        [part].into_iter(),
+        [&[part.to_owned()][..]].into_iter(),
         |it| it.contains(part),
         usize::MAX,
     );

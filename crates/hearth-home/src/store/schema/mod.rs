@@ -137,6 +137,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("14-names.sql"),
             // What a restored server may have forgotten.
             include_str!("14-gaps.sql"),
+            // Which mentions have been notified.
+            include_str!("14-told.sql"),
         ],
     ),
 ];

@@ -2,17 +2,19 @@
 //!
 //! It is a sign-up for someone who is in the group already, and so needs no invite. The browser first proves the root
 //! key, and grants this server a key only once its member has agreed to that. Someone who once moved away, and revoked
-//! this server's key, comes back in the same way.
+//! this server's key, comes back in the same way. So does someone who is out of the group, while they have a post there
+//! to retract.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use hearth_core::wire::call::GetMembers;
-use hearth_core::{Did, GroupId, MemberNo, Standing};
+use hearth_core::wire::ProblemCode;
+use hearth_core::wire::call::{GetMembers, GetOwnPosts};
+use hearth_core::{Device, Did, GroupId, MemberNo, Standing};
 use serde::Deserialize;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::phrase::{Outcome, Proof};
 use super::sign_up::local_name;
@@ -27,7 +29,26 @@ use crate::web::sessions::now_ms;
 
 /// Anyone can make up a phrase, so only this many are asked about at once.
 static ASKING: Semaphore = Semaphore::const_new(4);
+/// Looking for someone's posts can take long, and so has turns of its own.
+static SEARCHING: Semaphore = Semaphore::const_new(2);
 const TURN_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A group that knows someone, and has room for them here.
+pub(super) struct Opening {
+    group: GroupId,
+    /// Their name in it.
+    name: String,
+    is_member: bool,
+}
+
+fn unreachable() -> Error {
+    Error::Unavailable("The groups cannot be reached now. Try again in a while.".into())
+}
+
+async fn turn_at(turns: &Semaphore) -> Result<SemaphorePermit<'_>, Error> {
+    let turn = tokio::time::timeout(TURN_PATIENCE, turns.acquire()).await;
+    turn.ok().and_then(Result::ok).ok_or_else(unreachable)
+}
 
 #[derive(Deserialize)]
 pub(super) struct Mover {
@@ -47,12 +68,9 @@ pub(super) async fn move_in(
 }
 
 impl App {
-    /// A group of this member's that has room for them here, with their name in it.
-    pub(super) async fn group_that_takes(&self, did: Did) -> Result<(GroupId, String), Error> {
-        let unreachable =
-            || Error::Unavailable("The groups cannot be reached now. Try again in a while.".into());
-        let turn = tokio::time::timeout(TURN_PATIENCE, ASKING.acquire()).await;
-        let _turn = turn.map_err(|_| unreachable())?;
+    /// The first opening in a group that someone is in, or else all in those that they are out of. There is at least one.
+    pub(super) async fn openings(&self, did: Did) -> Result<Vec<Opening>, Error> {
+        let (_turn, mut openings) = (turn_at(&ASKING).await?, Vec::new());
         let mut refusal = Error::NotFound(
             "Nobody on this server has that phrase, nor anyone in a group that it takes sign-ups for.".into(),
         );
@@ -82,8 +100,7 @@ impl App {
                 refusal = unreachable();
                 continue;
             };
-            let mut rows = found.members.into_iter();
-            let Some(row) = rows.find(|it| (it.did, it.standing) == (did, Standing::Active)) else {
+            let Some(row) = found.members.into_iter().find(|it| it.did == did) else {
                 continue;
             };
             match self
@@ -91,11 +108,56 @@ impl App {
                 .read(move |db| sign_ups::place_for(db, &did, group, now_ms()))
                 .await
             {
-                Ok(()) => return Ok((group, self.name_in(&reader, group, row.number).await)),
+                Ok(()) => openings.push(Opening {
+                    group,
+                    name: self.name_in(&reader, group, row.number).await,
+                    is_member: row.standing == Standing::Active,
+                }),
+                Err(error) => refusal = error,
+            }
+            if let Some(opening) = openings.pop_if(|it| it.is_member) {
+                return Ok(vec![opening]);
+            }
+        }
+        (!openings.is_empty()).then_some(openings).ok_or(refusal)
+    }
+
+    /// The opening that this device's member may take. Anyone can get a row in a group by asking to join it, so
+    /// whoever is not in it must have a post there.
+    async fn opening_for(&self, device: &Device) -> Result<Opening, Error> {
+        let mover = Member::unsettled(device.clone());
+        let mut refusal = Error::Forbidden(
+            "Nobody on this server has that phrase. You are in none of the groups that it takes sign-ups for, and have no posts there.".into(),
+        );
+        for opening in self.openings(mover.did).await? {
+            if opening.is_member {
+                return Ok(opening);
+            }
+            match self.has_posts(&mover, opening.group).await {
+                Ok(true) => return Ok(opening),
+                Ok(false) => {}
                 Err(error) => refusal = error,
             }
         }
         Err(refusal)
+    }
+
+    /// Whether someone has a post that is not retracted, in any of a group's logs.
+    async fn has_posts(&self, mover: &Member, group: GroupId) -> Result<bool, Error> {
+        let _turn = turn_at(&SEARCHING).await?;
+        let logs = self.views.logs(mover, group).await;
+        let mut is_sure = logs.is_whole;
+        for log in logs.all() {
+            let mut next = Some(0);
+            while let Some(cursor) = next.take() {
+                match (self.views.own_posts(mover, GetOwnPosts::after(log, cursor))).await {
+                    Ok(list) if list.posts.iter().any(|it| !it.retracted) => return Ok(true),
+                    Ok(list) => next = list.more.then_some(list.last),
+                    Err(problem) => is_sure &= problem.error == ProblemCode::NotFound,
+                }
+            }
+        }
+        is_sure.then_some(false).ok_or_else(unreachable)
     }
 
     /// Whether a member here has revoked this server's key, as a group that takes sign-ups says. They cannot ask
@@ -140,11 +202,11 @@ impl App {
         let old_key = resident.as_ref().map(|it| it.device.key.public());
         let taken = match resident {
             Some(member) if !self.has_moved_out(&member).await? => None,
-            _ => Some(self.group_that_takes(did).await?),
+            _ => Some(self.opening_for(&device).await?),
         };
         let admitting = self.members.admitting.lock().await;
         (self.site.challenges).spend(&proof.challenge, hearth_client::now_ms())?;
-        if let Some((group, name)) = taken.filter(|_| key_here() == old_key) {
+        if let Some(Opening { group, name, .. }) = taken.filter(|_| key_here() == old_key) {
             let add = move |db: &_| {
                 match old_key {
                     Some(key) => members::note_enforced(db, &did, key)?,

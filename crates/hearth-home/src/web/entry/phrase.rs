@@ -104,7 +104,7 @@ pub(super) async fn sign_in(
     let did = proof.signer(&app.site)?;
     let resident = app.members.roster.read().get(did.as_str()).cloned();
     let Some(member) = resident else {
-        app.group_that_takes(did).await?;
+        app.openings(did).await?;
         return Ok(Json(Outcome {
             session: None,
             may_move_in: true,

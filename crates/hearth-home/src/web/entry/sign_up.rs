@@ -11,12 +11,12 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use hearth_core::page::Invite;
-use hearth_core::{Action, Did, Edit, EditId, Invalid, Nonce, Profile, limits, text};
+use hearth_core::{Action, Did, Edit, EditId, Invalid, Nonce, Profile, Reason, limits, text};
 use serde::{Deserialize, Serialize};
 
 use super::phrase::Proof;
 use crate::Error;
-use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, WriteOnce};
+use crate::api::{Change, SetSignUps, Settle, SignUpTerms, SignUps, Status, WriteOnce};
 use crate::members::Member;
 use crate::store::{edits, removals, sign_ups};
 use crate::views::CONFIRM_PATIENCE;
@@ -64,6 +64,7 @@ pub(super) async fn describe(
     Json(asked): Json<Invited>,
 ) -> Result<Json<Described>, Error> {
     let code = read_code(&asked.invite)?;
+    asked.name.as_deref().map(naming).transpose()?;
     let (profile, invite) = app.invite_in_force(&code).await?;
     app.db
         .read(move |db| sign_ups::vacancy(db, code.group, &invite, now_ms()))
@@ -88,8 +89,23 @@ pub(super) async fn sign_up(
         .map(Json)
 }
 
+/// The action that gives a newcomer their name.
+fn naming(name: &str) -> Result<Action, Error> {
+    let naming = Action::SetName { name: name.into() };
+    match name.is_empty() || naming.is_blank() || name.len() > limits::DISPLAY_NAME_BYTES {
+        true => Err(Error::Invalid(
+            "That name is empty or too long. Choose another.".into(),
+        )),
+        false => Ok(naming),
+    }
+}
+
 fn read_code(text: &str) -> Result<InviteCode, Error> {
     InviteCode::parse(text).ok_or_else(InviteCode::damaged)
+}
+
+fn spent_invite() -> Error {
+    Error::Forbidden("This invite is used up, too old, or revoked. Ask for a new one.".into())
 }
 
 /// What this server calls a newcomer: as much of their display name as such a name can hold, and their tag.
@@ -240,17 +256,13 @@ impl App {
         };
         let key = code.secret.key().public();
         let is_it = |it: &&Invite| (it.id, it.key) == (code.invite, key) && it.expires > now_ms;
-        let invite = core.invites.iter().find(is_it).ok_or_else(|| {
-            Error::Forbidden(
-                "This invite is used up, too old, or revoked. Ask for a new one.".into(),
-            )
-        })?;
+        let invite = core.invites.iter().find(is_it).ok_or_else(spent_invite)?;
         Ok((core.profile.clone(), invite.clone()))
     }
 
     #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
     async fn sign_up(&self, newcomer: Newcomer) -> Result<Begun, Error> {
-        let member = self.take_newcomer(&newcomer).await?;
+        let (member, is_new) = self.take_newcomer(&newcomer).await?;
         let Newcomer { invite, name, .. } = newcomer;
         let code = read_code(&invite)?;
         let steps = [
@@ -278,7 +290,8 @@ impl App {
                     .id,
             );
         }
-        self.writes
+        let settled = self
+            .writes
             .settle(
                 &member,
                 Settle {
@@ -287,11 +300,22 @@ impl App {
                 },
             )
             .await?;
-        self.begin_session(member.did).await
+        // The invite's last use may have gone to someone on another server. This account has nothing in it yet.
+        let (did, join) = (member.did, &settled.edits[0]);
+        if is_new
+            && join.status == Status::Rejected
+            && join.reason.as_deref() != Some(Reason::NoChange.code())
+        {
+            self.db
+                .write_urgently(move |db| removals::begin(db, &did))
+                .await?;
+            return Err(spent_invite());
+        }
+        self.begin_session(did).await
     }
 
-    /// Everything is checked before the newcomer takes a vacancy.
-    async fn take_newcomer(&self, newcomer: &Newcomer) -> Result<Arc<Member>, Error> {
+    /// Everything is checked before the newcomer takes a vacancy. It also says whether their account is new.
+    async fn take_newcomer(&self, newcomer: &Newcomer) -> Result<(Arc<Member>, bool), Error> {
         let Newcomer {
             invite,
             name,
@@ -300,17 +324,11 @@ impl App {
         } = newcomer;
         let ((device, seed), code) = (proof.granted_device(&self.site, grant)?, read_code(invite)?);
         let did = device.author;
-        let naming = Action::SetName { name: name.clone() };
-        if name.is_empty() || naming.is_blank() || name.len() > limits::DISPLAY_NAME_BYTES {
-            return Err(Error::Invalid(
-                "That name is empty or too long. Choose another.".into(),
-            ));
-        }
         let trial = Edit {
             created_us: 0,
             nonce: Nonce(rand::random()),
             after: None,
-            action: naming,
+            action: naming(name)?,
         };
         device.draft(Some(code.group), &trial)?;
         let has_vacancy = || self.db.read(move |db| sign_ups::has_signed_up(db, &did));
@@ -324,7 +342,7 @@ impl App {
             .challenges
             .spend(&proof.challenge, hearth_client::now_ms())?;
         if let Some(member) = here {
-            return Ok(member);
+            return Ok((member, false));
         }
         if let Some(invite) = invite
             && !has_vacancy().await?
@@ -340,6 +358,6 @@ impl App {
         if settled.is_err() {
             self.db.write_urgently(removals::drop_unfinished).await?;
         }
-        settled
+        Ok((settled?, true))
     }
 }

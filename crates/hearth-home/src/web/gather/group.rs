@@ -18,6 +18,7 @@ use crate::api::AsOf;
 use crate::views::directory::{Directory, TAG_LETTERS};
 use crate::views::names::held_names;
 use crate::views::{CONFIRM_PATIENCE, Visit};
+use crate::web::mentions::Called;
 
 /// A group with no more pages of members than this has them all fetched, to tell who moderates it.
 const STAFF_PAGES: u32 = 64;
@@ -63,6 +64,7 @@ pub(in crate::web) struct Group<'a> {
     /// The member's posts that are still pending, even if the view shows them.
     pub(in crate::web) unconfirmed: HashSet<EditId>,
     offices: OnceLock<HashMap<Did, Office>>,
+    crowds: OnceLock<Called>,
 }
 
 impl Look<'_> {
@@ -124,10 +126,13 @@ impl Look<'_> {
         number?.ok()?
     }
 
-    /// Whether these pages of a group are held. If not, they are asked for.
+    /// Whether these pages of a group are held. If not, they are asked for, unless the member has no view of it.
     pub(super) fn load(&self, group: GroupId, keys: &[PageKey]) -> bool {
         let mut link = self.app.link.lock();
-        let held = link.client().load(group, keys);
+        let Some(client) = link.client_for(group, &self.me.did) else {
+            return false;
+        };
+        let held = client.load(group, keys);
         self.note_loading(!held && link.trouble().is_none());
         held
     }
@@ -186,6 +191,7 @@ impl Look<'_> {
             standing: seat.standing,
             me: None,
             offices: OnceLock::new(),
+            crowds: OnceLock::new(),
             now_ms,
         };
         group.me = group.member(member.did);
@@ -310,6 +316,15 @@ impl Group<'_> {
     /// What to call someone.
     pub(in crate::web) fn name(&self, did: &Did) -> String {
         self.look.name_in(self.id, did)
+    }
+
+    /// Whether someone of this name must be mentioned by their tag, so as not to call everyone or a role.
+    pub(in crate::web) fn calls_a_crowd(&self, name: &str) -> bool {
+        let called = self.crowds.get_or_init(|| {
+            let roles = Vec::from_iter(self.core.roles.iter().map(|it| it.spec.name.clone()));
+            Called::new(&self.look.me.did, "", &[], &roles)
+        });
+        called.calls_a_crowd(name)
     }
 
     /// Whether the member is known to have no name here, and has none on its way.

@@ -117,8 +117,7 @@ impl Mentions<'_> {
 
     /// Whether a post reaches the member as one of everyone or of a role, if that can be told yet.
     fn is_announced(&self, found: &mut Found, author: Did, mentioned: &Mentioned) -> Option<bool> {
-        let is_to_many = mentioned.is_everyone || !mentioned.roles.is_empty();
-        if !is_to_many || !self.powers(found, author)?.may_announce {
+        if !mentioned.is_to_many() || !self.powers(found, author)?.may_announce {
             return Some(false);
         }
         // Someone who only reads a public group has no row.

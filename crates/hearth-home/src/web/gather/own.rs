@@ -14,7 +14,7 @@ use crate::clock::now_us;
 use crate::search::{Folding, Words};
 use crate::store::edits::{self, Stored};
 use crate::store::recovered::{self, Recovered};
-use crate::store::{records, searching, web};
+use crate::store::{records, restored, searching, web};
 use crate::views::intents::intent;
 use crate::views::{place_in, text_of};
 
@@ -29,6 +29,8 @@ pub(in crate::web) struct OwnEdit {
     /// What its record says, unless it has none or is retracted.
     pub(in crate::web) text: Option<String>,
     pub(in crate::web) files: Vec<FileInfo>,
+    /// Whether its record came from a backup, and may not be read yet.
+    pub(in crate::web) is_held_back: bool,
     /// What it asks for, in words.
     pub(in crate::web) intent: Option<String>,
     /// Whether the member has sent it again, or chosen not to.
@@ -58,6 +60,7 @@ impl OwnEdit {
             },
             text: text_of(bytes),
             files: FileInfo::all_of(Some(bytes)),
+            is_held_back: false,
             intent: Some("Post".into()),
             is_dismissed: false,
             may_gain_readers: false,
@@ -271,9 +274,15 @@ impl Look<'_> {
                     Some(uri) => edits::get(db, uri.post)?.and_then(|post| post.resent),
                     None => None,
                 };
+                let post = (stored.uri()).filter(|_| stored.edit.action.content().is_some());
+                let is_held_back = match post {
+                    Some(uri) => restored::is_unchecked(db, stored.group, &uri)?,
+                    None => false,
+                };
+                let record = (!is_held_back).then(|| records::own_of(db, &stored));
                 Ok((
                     resent.is_some(),
-                    records::own_of(db, &stored)?,
+                    (record.transpose()?.flatten(), is_held_back),
                     web::is_dismissed(db, stored.id())?,
                     web::is_replaced(db, stored.id())?,
                     stored,
@@ -285,7 +294,7 @@ impl Look<'_> {
                 .collect::<Result<Vec<_>, _>>()
         });
         let (found, mut cores) = (found.await?, HashMap::new());
-        let edits = found.into_iter().map(|(is_copy, record, is_dismissed, is_replaced, stored)| {
+        let edits = found.into_iter().map(|(is_copy, (record, is_held_back), is_dismissed, is_replaced, stored)| {
             let (group, action) = (stored.group, &stored.edit.action);
             // A post that stands needs no names, and most edits are such.
             let core = (record.is_none() || !stored.stands()).then(|| {
@@ -307,6 +316,7 @@ impl Look<'_> {
                 text: record.and_then(|record| text_of(&record.bytes)),
                 action: stored.edit.action,
                 intent,
+                is_held_back,
                 is_dismissed,
                 is_copy,
                 is_replaced,

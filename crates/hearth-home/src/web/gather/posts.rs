@@ -6,7 +6,7 @@ use std::ops::Range;
 use hearth_client::View;
 use hearth_client::home::Room;
 use hearth_core::wire::{PostStatus, PostView, ReactionCount};
-use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, text};
+use hearth_core::{Action, ChannelNo, EditId, PageKey, PostAt, Within, text};
 
 use super::Group;
 use crate::Error;
@@ -163,7 +163,9 @@ impl Group<'_> {
         });
         let (posts, erased) = tokio::try_join!(app.views.shown(group, &did, posts), erased)?;
         // A moderator must be able to judge a reported post, whoever wrote it.
-        let is_judging = self.look.place.page == Some(Page::Reports);
+        let is_judging = self.look.place.page == Some(Page::Reports)
+            || (self.look.place.group)
+                == Some(Within::reports(self.core.within.map_or(group, |it| it.group)).log());
         let blocked = self.look.tab.reading.blocked();
         let show = |(mut post, (channel, loading)): (Post, (ChannelNo, bool))| {
             let text = post.text.take();

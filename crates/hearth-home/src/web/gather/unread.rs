@@ -4,8 +4,8 @@
 //! unread if others whom the member has not blocked wrote them and they may be shown. Replies that were shown in a thread are
 //! noted one by one, until the mark passes them.
 //!
-//! The mark does not jump over posts that were never in sight. It moves on as the browser says that the
-//! member has gone through them, or has marked them as read.
+//! Only the browser knows what is in sight. So the mark moves on as it says that the member has gone through
+//! posts, or has marked them as read. Once they have reached a channel's end, it keeps up while they stay there.
 //!
 //! A new epoch may have lost the channel's end, and given those places to other posts. The mark then
 //! moves back to the last post that was admitted no later than the one that it stood at.
@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hearth_client::View;
-use hearth_core::page::{Core, HiddenAuthor, Seal};
+use hearth_core::page::{Core, HiddenAuthor, Seal, Wrapper};
 use hearth_core::{ChannelNo, Did, EditId, GroupId, PageKey, PostAt, Seq, Within};
 use parking_lot::Mutex;
 
@@ -29,6 +29,7 @@ use crate::store::blocks;
 use crate::store::notify_levels::{self, Levels};
 use crate::store::read_marks::{self, ReadMark, ReadMarks, ReadReply};
 use crate::web::App;
+use crate::web::place::Place;
 
 /// How often read marks are written, while a channel is busy.
 const SAVE_PERIOD: Duration = Duration::from_secs(1);
@@ -37,9 +38,6 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 const PAGES: usize = 512;
 /// How many that its mentions lack are asked for at a time, in each channel.
 const LACKING_PAGES: usize = 96;
-
-/// So many posts at a channel's end are read by seeing that end.
-const GLANCE: usize = 20;
 
 type Channel = (GroupId, ChannelNo);
 
@@ -51,6 +49,8 @@ pub(in crate::web) struct Unread {
     pub(in crate::web) level: NotifyLevel,
     /// The index of the newest post that is known to be one of the [alerts](Self::alerts).
     pub(in crate::web) newest_alert: Option<u32>,
+    /// Where the group's view stood when this was counted.
+    pub(in crate::web) counted_at: Option<hearth_core::Place>,
 }
 
 impl Unread {
@@ -88,6 +88,8 @@ struct State {
     blocked: BTreeSet<Did>,
     levels: Levels,
     saved_at: Option<Instant>,
+    /// The place in which the browser last said that something was read, until that is taken in.
+    told: Option<Place>,
     opened: Option<Stay>,
     watches: HashMap<Channel, Watch>,
     counted: HashMap<GroupId, Counted>,
@@ -130,7 +132,9 @@ struct Stay {
     of: (Channel, u32),
     /// Its mark when it was opened, if there was anything after that.
     first_new: Option<u32>,
-    /// Whether more was unread at the last rendering than seeing the end reads.
+    /// How many posts it had at the last rendering, unless that was stale.
+    count: Option<u32>,
+    /// Whether some were left unread then.
     is_behind: bool,
     /// Whether the last rendering read to the end. The next does too, however fast posts come.
     keeps_up: bool,
@@ -143,8 +147,6 @@ pub(in crate::web) struct Backlog {
     pub(in crate::web) first_new: Option<u32>,
     /// The first that is unread now.
     pub(in crate::web) unread: Option<u32>,
-    /// The same, if seeing the end does not read it.
-    pub(in crate::web) skipped: Option<u32>,
 }
 
 impl Reading {
@@ -165,7 +167,7 @@ impl Reading {
             ))
         };
         let (mut marks, mut replies, blocked, levels) = self.app.db.read(read).await?;
-        let mut state = self.state.lock();
+        let (mut link, mut state) = (self.app.link.lock(), self.state.lock());
         if blocked != state.blocked {
             state.watches.clear();
             state.counted.clear();
@@ -174,10 +176,23 @@ impl Reading {
         replies.extend(&state.unsaved_replies);
         (state.marks, state.replies, state.blocked) = (marks, replies, blocked);
         state.levels = levels;
+        if let Some(place) = state.told.take()
+            && let Some(view) = place.group.and_then(|it| link.view_for(it, &did))
+        {
+            state.take_in(view, &place);
+        }
+        drop(link);
         if state.saved_at.is_none_or(due) {
             self.save(&mut state);
         }
         Ok(())
+    }
+
+    /// Notes what the browser says is read. The member may leave that place before it is rendered again.
+    pub(in crate::web) fn hear(&self, place: &Place) {
+        if place.read.is_some() || !place.seen.is_empty() {
+            self.state.lock().told = Some(place.clone());
+        }
     }
 
     fn save(&self, state: &mut State) {
@@ -197,86 +212,90 @@ impl Reading {
         }
     }
 
-    /// A channel of `count` posts is open, and the member has `read` so many of them, or else sees its end.
+    /// A channel of `count` posts is open, and the member may see its end. What a stale view catches up on is a backlog.
     pub(in crate::web) fn open(
         &self,
         channel: Channel,
         count: u32,
-        read: Option<u32>,
         at_end: bool,
+        is_stale: bool,
     ) -> Option<Backlog> {
         let mut link = self.app.link.lock();
         let view = link.view_for(channel.0, &self.did)?;
-        let (epoch, state) = (view.epoch()?, &mut *self.state.lock());
+        let (epoch, core, state) = (view.epoch()?, view.core()?, &mut *self.state.lock());
         let mark = state.mark(view, channel, count, &mut Vec::new());
         let stay = state.opened.take().filter(|it| it.of == (channel, epoch));
         let mut stay = stay.unwrap_or(Stay {
             of: (channel, epoch),
             first_new: mark.filter(|&mark| mark < count),
+            count: None,
             is_behind: false,
             keeps_up: false,
         });
-        let passed = mark.max(read).unwrap_or(0).min(count);
-        // The member's own posts, and the replies that they have read in threads, need no going through.
+        // Only the posts that count as unread need going through.
         let is_new = |&index: &u32| {
             let at = PostAt {
                 channel: channel.1,
                 index,
             };
-            !state.replies.contains(&(channel, epoch, index))
-                && wrapper(view, at).is_none_or(|it| it.owner != self.did)
-        };
-        let is_near = (passed..count).filter(is_new).nth(GLANCE).is_none();
-        stay.keeps_up = at_end && (stay.keeps_up || is_near);
-        let posts = if stay.keeps_up { count } else { passed };
-        let skipped = (!stay.keeps_up && !is_near).then_some(posts);
-        if !std::mem::replace(&mut stay.is_behind, skipped.is_some()) {
-            stay.first_new = skipped.or(stay.first_new);
-        }
-        let mut unread = mark.unwrap_or(0);
-        let last = posts.checked_sub(1).map(|index| PostAt {
-            channel: channel.1,
-            index,
-        });
-        if (posts > unread || stay.keeps_up && mark != Some(count))
-            && let Some(time_ms) = last.map_or(Some(0), |at| Some(wrapper(view, at)?.time_ms))
-        {
-            let mark = ReadMark {
-                epoch,
-                posts,
-                time_ms,
+            let counts = |(post, mark): (&Wrapper, _)| {
+                post.owner != self.did
+                    && !state.blocked.contains(&post.owner)
+                    && post.showable(mark, core).is_some()
             };
-            state.set(channel, mark);
-            unread = posts;
+            !state.replies.contains(&(channel, epoch, index))
+                && view.marked(at).ok().flatten().is_none_or(counts)
+        };
+        let next = (mark.unwrap_or(0)..count).find(is_new);
+        let has_caught_up = next.is_none_or(|it| stay.count.is_some_and(|last| it >= last));
+        stay.keeps_up = at_end && !is_stale && (stay.keeps_up || has_caught_up);
+        stay.count = (!is_stale).then_some(count);
+        if stay.keeps_up {
+            state.pass(view, channel, count);
+        }
+        let unread = next.filter(|_| !stay.keeps_up);
+        if !std::mem::replace(&mut stay.is_behind, unread.is_some()) {
+            stay.first_new = unread.or(stay.first_new);
         }
         Some(Backlog {
-            unread: (unread < count).then_some(unread),
+            unread,
             first_new: state.opened.insert(stay).first_new,
-            skipped,
         })
     }
 
-    /// The oldest unread post of a channel that is known to mention or answer the member.
-    pub(in crate::web) fn first_mention(&self, channel: Channel) -> Option<u32> {
-        self.state.lock().watches.get(&channel)?.found().next()
+    /// The unread posts of a channel that are known to mention or answer the member, oldest first.
+    pub(in crate::web) fn mentions(&self, channel: Channel) -> Vec<u32> {
+        let state = self.state.lock();
+        Vec::from_iter(
+            state
+                .watches
+                .get(&channel)
+                .into_iter()
+                .flat_map(Watch::found),
+        )
     }
 
-    /// These posts of a channel are in sight, in a thread or because the member has gone to them.
+    /// These posts of a channel are in sight, because the member has gone to them.
     pub(in crate::web) fn see(&self, channel: Channel, indexes: impl Iterator<Item = u32>) {
-        let mut link = self.app.link.lock();
-        let view = link.view_for(channel.0, &self.did);
-        let (Some(epoch), state) = (view.and_then(View::epoch), &mut *self.state.lock()) else {
-            return;
-        };
-        let mark = state.marks.get(&channel).filter(|it| it.epoch == epoch);
-        let unread = indexes.filter(|&index| mark.is_none_or(|mark| index >= mark.posts));
-        let unread = unread.map(|index| (channel, epoch, index));
-        (state.unsaved_replies).extend(unread.filter(|reply| state.replies.insert(*reply)));
+        if let Some(epoch) = self.epoch(channel) {
+            self.state.lock().see(channel, epoch, indexes);
+        }
     }
 
-    /// The newest unread post of a channel that is known to mention or answer the member.
-    pub(in crate::web) fn last_mention(&self, channel: Channel) -> Option<u32> {
-        self.state.lock().watches.get(&channel)?.found().next_back()
+    /// Those of these posts of a channel that the member has yet to see.
+    pub(in crate::web) fn unseen(
+        &self,
+        channel: Channel,
+        indexes: impl Iterator<Item = u32>,
+    ) -> Vec<u32> {
+        let (epoch, state) = (self.epoch(channel), self.state.lock());
+        let is_unseen =
+            |index: &u32| epoch.is_some_and(|it| !state.has_seen((channel, it, *index)));
+        indexes.filter(is_unseen).collect()
+    }
+
+    fn epoch(&self, (group, _): Channel) -> Option<u32> {
+        self.app.link.lock().view_for(group, &self.did)?.epoch()
     }
 
     /// Whether a channel's read mark has passed a post.
@@ -327,6 +346,48 @@ impl State {
     fn set(&mut self, channel: Channel, mark: ReadMark) {
         self.marks.insert(channel, mark);
         self.unsaved.insert(channel, mark);
+    }
+
+    /// Moves a channel's mark on to so many `posts`, if the last of them is at hand.
+    fn pass(&mut self, view: &View, key: Channel, posts: u32) -> Option<()> {
+        let (epoch, channel) = (view.epoch()?, key.1);
+        let time_ms = match posts.checked_sub(1) {
+            Some(index) => wrapper(view, PostAt { channel, index })?.time_ms,
+            None => 0,
+        };
+        let mark = ReadMark {
+            epoch,
+            posts,
+            time_ms,
+        };
+        let is_further = |old: &ReadMark| old.epoch != epoch || old.posts < posts;
+        (self.marks.get(&key).is_none_or(is_further)).then(|| self.set(key, mark))
+    }
+
+    fn has_seen(&self, post @ (channel, epoch, index): ReadReply) -> bool {
+        let mark = self.marks.get(&channel);
+        mark.is_some_and(|it| it.epoch == epoch && index < it.posts) || self.replies.contains(&post)
+    }
+
+    fn see(&mut self, channel: Channel, epoch: u32, indexes: impl Iterator<Item = u32>) {
+        for post in indexes.map(|index| (channel, epoch, index)) {
+            if !self.has_seen(post) {
+                self.replies.insert(post);
+                self.unsaved_replies.push(post);
+            }
+        }
+    }
+
+    /// Takes in what the browser says is read in a place.
+    fn take_in(&mut self, view: &View, place: &Place) -> Option<()> {
+        let (number, _) = view.core()?.channel(&place.channel?)?;
+        let count = view.page(PageKey::Count(number)).ok()?.count()?;
+        let channel = (place.group?, number);
+        let seen = place.seen.split(',').filter_map(|it| it.parse().ok());
+        self.see(channel, view.epoch()?, seen.filter(|it| *it < count));
+        let read = place.read?.min(count);
+        let mark = self.mark(view, channel, count, &mut Vec::new());
+        (mark < Some(read)).then(|| self.pass(view, channel, read))?
     }
 
     /// How many of a channel's `count` posts have been read, in the view's epoch. While a page that
@@ -382,7 +443,10 @@ impl Look<'_> {
             logs
         };
         for (unread, log) in unread.iter_mut().zip(logs) {
-            *unread = log.and_then(|it| self.unread(it).pop()).unwrap_or(*unread);
+            *unread = Unread {
+                counted_at: unread.counted_at,
+                ..log.and_then(|it| self.unread(it).pop()).unwrap_or(*unread)
+            };
         }
         unread
     }
@@ -422,6 +486,7 @@ impl Look<'_> {
             return Vec::new();
         };
         let mut state = self.tab.reading.state.lock();
+        let counted_at = view.place();
         let mut pages = Vec::from_iter(channels.clone().map(PageKey::Count));
         let levels = Vec::from_iter(core.channels.iter().map(|it| state.level(group, it.id)));
         let mut counted = state.counted.remove(&group).unwrap_or_default();
@@ -429,6 +494,11 @@ impl Look<'_> {
             let watches = state.watches.iter_mut().filter(|it| it.0.0 == group);
             watches.for_each(|(_, watch)| watch.doubt());
         }
+        // A block concerns someone's posts, and not what they report.
+        let blocked = match core.within.is_some_and(|it| it.is_reports()) {
+            true => BTreeSet::new(),
+            false => state.blocked.clone(),
+        };
         let mut read_replies = HashMap::<Channel, usize>::new();
         for (channel, ..) in &state.replies {
             *read_replies.entry(*channel).or_default() += 1;
@@ -455,19 +525,12 @@ impl Look<'_> {
             let clue = |index| {
                 (
                     index,
-                    watch.clue(
-                        view,
-                        PostAt { channel, index },
-                        &did,
-                        &state.blocked,
-                        &mut lacks,
-                    ),
+                    watch.clue(view, PostAt { channel, index }, &did, &blocked, &mut lacks),
                 )
             };
             let clues = Vec::from_iter(due.into_iter().filter(|&it| is_unseen(it)).map(clue));
-            let counts = |index, owner: &Did| {
-                *owner != did && !state.blocked.contains(owner) && is_unseen(index)
-            };
+            let counts =
+                |index, owner: &Did| *owner != did && !blocked.contains(owner) && is_unseen(index);
             let grounds = Grounds {
                 unread: unread.clone(),
                 marks: view.last_change(PageKey::Marks(channel, 0)),
@@ -527,10 +590,12 @@ impl Look<'_> {
                 mentions,
                 level,
                 newest_alert,
+                counted_at,
             })
         };
         let none = |level| Unread {
             level,
+            counted_at,
             ..Unread::default()
         };
         let unread = channels.zip(gathered).zip(levels);

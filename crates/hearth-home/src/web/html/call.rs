@@ -23,6 +23,7 @@ pub(in crate::web) struct Call {
     says: Option<&'static str>,
     quiet: bool,
     clear: bool,
+    if_changed: bool,
     stays: bool,
     explained: bool,
     pressed: Option<bool>,
@@ -110,6 +111,14 @@ impl Call {
         Self { says, ..self }
     }
 
+    /// Sends nothing unless the member has changed a field.
+    pub(in crate::web) fn if_changed(self) -> Self {
+        Self {
+            if_changed: true,
+            ..self
+        }
+    }
+
     /// Empties the form afterwards.
     pub(in crate::web) fn clear(self) -> Self {
         Self {
@@ -154,7 +163,7 @@ impl Call {
         html! {
             form class=(class) autocomplete="off" data-call=(self.method) data-input=(self.input)
                 data-confirm=[self.confirm] data-then=[self.then] data-reveal=[self.reveal]
-                data-quiet[self.quiet] data-clear[self.clear] data-changes=[self.changes]
+                data-quiet[self.quiet] data-clear[self.clear] data-if-changed[self.if_changed || self.changes.is_some()] data-changes=[self.changes]
                 data-weigh[self.weigh] data-resends=[self.resends] data-says=[self.says] data-explained[self.explained] { (fields) }
         }
     }

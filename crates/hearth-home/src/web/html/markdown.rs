@@ -14,6 +14,7 @@ use pulldown_cmark::{
 
 use super::masking::{addresses, mask, unmask};
 use super::places::Places;
+use super::spacing::spaced;
 use super::spoilers::{self, CLOSING, OPENING};
 use crate::web::place::{Page, Place};
 
@@ -22,33 +23,52 @@ const DEPTH: usize = 12;
 /// What [`prose`] has for all that is not.
 pub(in crate::web) const GAP: char = '\u{fffc}';
 
-pub(in crate::web) fn markdown(places: &impl Places, text: &str) -> Markup {
-    let masked = mask(text);
+/// The marks of sentences that have no spaces. Only they tell where an address ends.
+const WIDE_MARKS: &str = "。、，．！？；：（）「」『』【】《》";
+
+/// A text, or its beginning.
+#[derive(Clone, Copy)]
+pub(in crate::web) struct Extract<'a> {
+    pub(in crate::web) text: &'a str,
+    pub(in crate::web) is_cut: bool,
+}
+
+impl<'a> Extract<'a> {
+    pub(in crate::web) fn whole(text: &'a str) -> Self {
+        let is_cut = false;
+        Self { text, is_cut }
+    }
+}
+
+pub(in crate::web) fn markdown(places: &impl Places, Extract { text, is_cut }: Extract) -> Markup {
+    let masked = spaced(&mask(text));
     let mut literal = 0;
-    let safe = spoilers::mark(events(&masked)).into_iter().map(|event| {
-        literal += literal_change(&event);
-        match event {
-            Event::Start(Tag::Link { dest_url, .. }) => {
-                let empty = places
-                    .link(&dest_url, "")
-                    .or_else(|| link(&dest_url, ""))
-                    .unwrap_or_default();
-                Event::InlineHtml(empty.0.trim_end_matches("</a>").to_owned().into())
+    let safe = spoilers::mark(events(&masked), is_cut)
+        .into_iter()
+        .map(|event| {
+            literal += literal_change(&event);
+            match event {
+                Event::Start(Tag::Link { dest_url, .. }) => {
+                    let empty = places
+                        .link(&dest_url, "")
+                        .or_else(|| link(&dest_url, ""))
+                        .unwrap_or_default();
+                    Event::InlineHtml(empty.0.trim_end_matches("</a>").to_owned().into())
+                }
+                Event::Text(text) if literal == 0 => Event::Html(linked(places, &text).0.into()),
+                event => event,
             }
-            Event::Text(text) if literal == 0 => Event::Html(linked(places, &text).0.into()),
-            event => event,
-        }
-    });
+        });
     let mut html = String::new();
     pulldown_cmark::html::push_html(&mut html, safe);
     PreEscaped(html)
 }
 
 /// A text on one line, without its markup or its spoilers.
-pub(in crate::web) fn plain(text: &str) -> String {
-    let masked = mask(text);
+pub(in crate::web) fn plain(Extract { text, is_cut }: Extract) -> String {
+    let masked = spaced(&mask(text));
     let mut is_hidden = false;
-    let words = spoilers::mark(events(&masked))
+    let words = spoilers::mark(events(&masked), is_cut)
         .into_iter()
         .map(|event| match event {
             Event::InlineHtml(html) if [OPENING, CLOSING].contains(&&*html) => {
@@ -67,14 +87,45 @@ pub(in crate::web) fn plain(text: &str) -> String {
 
 /// What a text says in its own words. Code, links, addresses and the ends of lines each leave only a
 /// [`GAP`].
+pub(in crate::web) fn prose(text: &str) -> String {
+    prose_outside(text, literal_change)
+}
+
+/// The same without what it quotes, in a block or between quotation marks.
+pub(in crate::web) fn own_prose(text: &str) -> String {
+    let prose = prose_outside(text, |event| match event {
+        Event::Start(Tag::BlockQuote(_)) => 1,
+        Event::End(TagEnd::BlockQuote(_)) => -1,
+        event => literal_change(event),
+    });
+    let (mut own, mut open) = (String::new(), None);
+    for letter in prose.chars() {
+        let follows_word = own.ends_with(|it: char| it.is_ascii_alphanumeric());
+        match (open, letter) {
+            (Some(at), '"' | '“' | '”' | '»' | '」') => {
+                own.truncate(at);
+                own.push(GAP);
+                open = None;
+                continue;
+            }
+            (None, '"' | '“' | '„' | '«' | '「') if !follows_word => open = Some(own.len()),
+            (_, GAP) => open = None,
+            _ => {}
+        }
+        own.push(letter);
+    }
+    own
+}
+
+/// `change` is 1 where something begins that is left out, and -1 where it ends.
 #[expect(
     clippy::string_slice,
     reason = "the ranges come from parsing the same text"
 )]
-pub(in crate::web) fn prose(text: &str) -> String {
-    let (masked, mut words, mut literal) = (mask(text), String::new(), 0);
+fn prose_outside(text: &str, change: impl Fn(&Event) -> i32) -> String {
+    let (masked, mut words, mut literal) = (spaced(&mask(text)), String::new(), 0);
     for event in events(&masked) {
-        literal += literal_change(&event);
+        literal += change(&event);
         match &event {
             Event::Text(text) if literal == 0 => words += text,
             Event::Start(Tag::Emphasis | Tag::Strong | Tag::Strikethrough)
@@ -116,6 +167,15 @@ fn events(masked: &str) -> Vec<Event<'_>> {
     .into_offset_iter();
     // What closes each element that is open.
     let (mut safe, mut open) = (Vec::new(), Vec::<Vec<Event>>::new());
+    // In a table, a backslash keeps a bar from ending its cell.
+    let shown = |masked: &str, open: &[Vec<Event>]| match open
+        .iter()
+        .flatten()
+        .any(|it| *it == Event::End(TagEnd::TableCell))
+    {
+        true => unmask(masked).replace("\\|", "|"),
+        false => unmask(masked),
+    };
     while let Some((event, range)) = parsed.next() {
         match event {
             Event::Start(tag) => {
@@ -139,8 +199,8 @@ fn events(masked: &str) -> Vec<Event<'_>> {
             Event::End(_) => safe.extend(open.pop().into_iter().flatten()),
             Event::Html(text) | Event::InlineHtml(text) => safe.extend(as_written(&text)),
             Event::SoftBreak => safe.push(Event::HardBreak),
-            Event::Text(text) => safe.push(Event::Text(unmask(&text).into())),
-            Event::Code(text) => safe.push(Event::Code(unmask(&text).into())),
+            Event::Text(text) => safe.push(Event::Text(shown(&text, &open).into())),
+            Event::Code(text) => safe.push(Event::Code(shown(&text, &open).into())),
             Event::HardBreak | Event::Rule => safe.push(event),
             _ => safe.extend(as_written(&masked[range])),
         }
@@ -261,7 +321,7 @@ fn element<'a>(
             return Some((vec![opening], vec![Event::End(TagEnd::Item)]));
         }
         // An alignment would be an inline style, which the page forbids.
-        Tag::Table(columns) if source.lines().all(|it| cells_in(it) == columns.len()) => {
+        Tag::Table(columns) if source.lines().all(|it| cells_in(it) <= columns.len()) => {
             Tag::Table(vec![Alignment::None; columns.len()])
         }
         Tag::TableHead | Tag::TableRow | Tag::TableCell => tag,
@@ -277,7 +337,7 @@ fn element<'a>(
 
 /// A parser drops the cells of a row that its table has no columns for, so they are counted first.
 fn cells_in(row: &str) -> usize {
-    let row = row.trim();
+    let row = row.trim().trim_start_matches(['>', ' ']);
     let row = row.strip_prefix('|').unwrap_or(row);
     row.strip_suffix('|').unwrap_or(row).split('|').count()
 }
@@ -289,10 +349,16 @@ fn number_of(item: &str) -> Option<u32> {
 /// A text with its bare addresses and the names of channels as links.
 fn linked(places: &impl Places, text: &str) -> Markup {
     let mut finder = LinkFinder::new();
+    let finder = finder.kinds(&[LinkKind::Url]);
+    let pieces = text.split_inclusive(|it| WIDE_MARKS.contains(it));
+    let pieces = pieces.flat_map(|it| {
+        let words = it.trim_end_matches(|it| WIDE_MARKS.contains(it));
+        <[_; 2]>::from(it.split_at(words.len()))
+    });
     html! {
-        @for span in finder.kinds(&[LinkKind::Url]).spans(text) {
+        @for span in pieces.flat_map(|it| finder.spans(it)) {
             @let text = span.as_str();
-            @if let Some(link) = span.kind().and_then(|_| places.link(text, text).or_else(|| link(text, text))) { (link) }
+            @if let Some(link) = span.kind().and_then(|_| places.bare_link(text).or_else(|| link(text, text))) { (link) }
             @else { (places.with_channels(text)) }
         }
     }
@@ -337,7 +403,40 @@ mod tests {
     }
 
     fn markdown(text: &str) -> Markup {
-        super::markdown(&Reader, text)
+        super::markdown(&Reader, Extract::whole(text))
+    }
+
+    fn plain(text: &str) -> String {
+        super::plain(Extract::whole(text))
+    }
+
+    #[test]
+    fn no_cut_uncovers_a_spoiler() {
+        for whole in [
+            "a ||SECRET **SECRET** `SECRET`\nSECRET|| b ||SECRET||",
+            "> 1. a ||SECRET [SECRET](https://a.org/SECRET) SECRET||",
+            "a | b | c\n-|-|-\n||SECRET SECRET|| | |||SECRET|||",
+            "# a ||SECRET||\n<b>||SECRET||",
+        ] {
+            for end in 0..=whole.len() {
+                let (text, is_cut) = (whole.get(..end).unwrap(), end < whole.len());
+                let shown = super::plain(Extract { text, is_cut });
+                assert!(!shown.contains('S'), "{text:?}: {shown}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_fence_that_has_no_other_meaning_opens_in_the_middle_of_a_line() {
+        for (text, blocks) in [
+            ("a ```rust\nb\n```\nc ```\nd\n```", 2),
+            ("a ```b``` c\n```\nd ``` e\n```", 1),
+            ("> ```\n> a\n> ```\nb", 1),
+        ] {
+            let html = markdown(text).0;
+            assert_eq!(html.matches("<pre>").count(), blocks, "{html}");
+            assert!(!html.contains("<code></code>"), "{html}");
+        }
     }
 
     #[test]

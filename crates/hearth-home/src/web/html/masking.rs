@@ -8,9 +8,12 @@ use std::ops::Range;
 
 use linkify::{LinkFinder, LinkKind};
 
-const SIGNS: [char; 8] = ['&', '\\', ':', '*', '_', '~', '[', ']'];
-const MASKS: [char; 8] = [
+use super::spoilers::BARS;
+
+const SIGNS: [char; 9] = ['&', '\\', ':', '*', '_', '~', '[', ']', '|'];
+const MASKS: [char; 9] = [
     '\u{fdd0}', '\u{fdd1}', '\u{fdd2}', '\u{fdd3}', '\u{fdd4}', '\u{fdd5}', '\u{fdd6}', '\u{fdd7}',
+    '\u{fdd8}',
 ];
 /// The signs that stand around text, each with the one that closes it.
 const PAIRS: [(char, char); 5] = [('*', '*'), ('_', '_'), ('~', '~'), ('`', '`'), ('[', ']')];
@@ -30,7 +33,7 @@ pub(super) fn addresses(text: &str) -> impl Iterator<Item = Range<usize>> {
     })
 }
 
-/// Hides the markup in addresses, and whatever would be an entity or a link's definition.
+/// Hides the markup in addresses, the bars that part no cells, and whatever would be an entity or a link's definition.
 #[expect(
     clippy::string_slice,
     reason = "the places were found in the same text"
@@ -47,10 +50,12 @@ pub(super) fn mask(text: &str) -> String {
             start + path..start + link.trim_end_matches(closer).len()
         })
         .peekable();
-    let escapes = escapes(text);
+    let (escapes, mut spoilers) = (escapes(text), spoilers(text).into_iter().peekable());
     let masked = text.char_indices().map(|(at, sign)| {
         while addresses.next_if(|address| address.end <= at).is_some() {}
+        while spoilers.next_if(|spoiler| spoiler.end <= at).is_some() {}
         let hides = match sign {
+            '|' if spoilers.peek().is_some_and(|it| it.contains(&at)) => true,
             _ if addresses.peek().is_some_and(|it| it.contains(&at)) => true,
             '&' => true,
             ':' => text[..at].ends_with(']'),
@@ -65,6 +70,30 @@ pub(super) fn mask(text: &str) -> String {
         }
     });
     masked.collect()
+}
+
+/// Where a line seems to have a spoiler, with its bars. One that the text's end cuts short counts too.
+#[expect(
+    clippy::string_slice,
+    reason = "the places were found in the same text"
+)]
+fn spoilers(text: &str) -> Vec<Range<usize>> {
+    let (mut found, mut open) = (Vec::new(), None);
+    let is_gap = |it: char| it.is_whitespace() || it == '|';
+    for (at, sign) in text.match_indices(['|', '\n']) {
+        match (open, text[at..].strip_prefix(BARS)) {
+            _ if sign == "\n" => open = None,
+            _ if found.last().is_some_and(|it: &Range<_>| it.contains(&at)) => {}
+            (None, Some(after)) if after.starts_with(|it| !is_gap(it)) => open = Some(at),
+            (Some(start), Some(_)) if !text[..at].ends_with(is_gap) => {
+                found.push(start..at + BARS.len());
+                open = None;
+            }
+            _ => {}
+        }
+    }
+    found.extend(open.map(|start| start..text.len()));
+    found
 }
 
 /// Where the backslashes are that keep markup from taking effect: `\# so` at the start of a line,
@@ -100,7 +129,7 @@ pub(super) fn unmask(text: &str) -> String {
 }
 
 #[expect(clippy::indexing_slicing, reason = "both have the same length")]
-fn swap(letter: char, from: [char; 8], to: [char; 8]) -> char {
+fn swap(letter: char, from: [char; 9], to: [char; 9]) -> char {
     let at = from.iter().position(|&it| it == letter);
     at.map_or(letter, |at| to[at])
 }

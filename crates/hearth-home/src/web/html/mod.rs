@@ -8,6 +8,7 @@ mod markdown;
 mod masking;
 mod places;
 pub(super) mod post;
+mod spacing;
 mod spoilers;
 pub(super) mod unsent;
 
@@ -18,7 +19,7 @@ use maud::{Markup, Render, html};
 
 pub(super) use self::call::Call;
 pub(super) use self::drawn::{Drawn, stand_in};
-pub(super) use self::markdown::{GAP, markdown, plain, prose};
+pub(super) use self::markdown::{Extract, GAP, markdown, own_prose, plain, prose};
 use super::gather::{Group, Office};
 use crate::Error;
 
@@ -56,6 +57,7 @@ pub(super) fn person(group: &Group, did: &Did) -> Markup {
     let (name, tag) = (group.name(did), Group::tag(did));
     html! {
         button.author.clip type="button" tabindex="-1" aria-keyshortcuts="p"
+            data-mention=[group.calls_a_crowd(&name).then_some(tag)]
             data-adjust={ "dialog=member&member=" (did) } { bdi { (name) } }
         (office(group, did))
         @if name != tag { " " small title=(did) { (tag) } }
@@ -126,6 +128,19 @@ pub(super) fn empty(symbol: &str, title: &str, content: impl Render) -> Markup {
     html! { div.empty { (icon(symbol)) h2 { (title) } p { (content) } } }
 }
 
+/// An error as a sentence, without the system's own words for it or the command that it suggests.
+pub(super) fn advice(error: &Error) -> String {
+    let whole = error.to_string();
+    let why = whole.split(';').next().unwrap_or_default();
+    let why = match error {
+        Error::Unavailable(_) => why.split(" (").next().unwrap_or_default(),
+        _ => why,
+    };
+    let mut letters = why.trim_end_matches('.').chars();
+    let first = letters.next().into_iter().flat_map(char::to_uppercase);
+    first.chain(letters).chain(['.']).collect()
+}
+
 /// What was fetched, or what stands in its place.
 pub(super) fn fetched<T>(
     result: Option<Result<T, Error>>,
@@ -133,7 +148,7 @@ pub(super) fn fetched<T>(
 ) -> Markup {
     match result {
         Some(Ok(value)) => show(value),
-        Some(Err(error)) => html! { p.muted { "This cannot be shown now: " (error) "." } },
+        Some(Err(error)) => html! { p.muted { "This cannot be shown now. " (advice(&error)) } },
         None => html! { p.muted { "Loading…" } },
     }
 }

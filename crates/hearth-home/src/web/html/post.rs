@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use hearth_core::{Action, ChannelNo, Did};
 use maud::{Markup, html};
 
-use super::{Call, avatar, counted, files, icon, markdown, office, person, plain, time, unsent};
+use super::{
+    Call, Extract, avatar, counted, files, icon, markdown, office, person, plain, time, unsent,
+};
 use crate::api::{Change, Status};
 use crate::web::gather::{Body, Group, Mentions, OwnEdit, Shown, Subject};
 use crate::web::place::Place;
@@ -149,23 +151,23 @@ pub(super) fn header(
     html! { header { (person(group, author)) (bot(is_bots)) small { (time(time_ms)) } (state) } }
 }
 
-/// The start of a text, and whether that is all of it.
+/// As much of a text as a list shows.
 #[expect(clippy::string_slice, reason = "it is cut between letters")]
-pub(super) fn clipped(text: &str) -> (&str, bool) {
-    (
-        &text[..text.floor_char_boundary(SHOWN_BYTES)],
-        text.len() <= SHOWN_BYTES,
-    )
+pub(super) fn clipped(text: &str) -> Extract<'_> {
+    Extract {
+        text: &text[..text.floor_char_boundary(SHOWN_BYTES)],
+        is_cut: text.len() > SHOWN_BYTES,
+    }
 }
 
 fn body(group: &Group, shown: &Shown, pane: &str) -> Markup {
-    let Some((text, whole)) = shown.text().map(clipped) else {
+    let Some(text) = shown.text().map(clipped) else {
         let (class, symbol, words) = placeholder(&shown.body);
         return html! { p class={ "placeholder " (class) } { (icon(symbol)) (words) } };
     };
     html! {
         div.text dir="auto" { (markdown(group, text)) }
-        @if !whole {
+        @if text.is_cut {
             button.replies type="button"
                 data-adjust=(dialog_on("post", shown)) { "Read all" }
         }
@@ -212,7 +214,7 @@ fn placeholder(body: &Body) -> (&'static str, &'static str, &'static str) {
 fn quote(group: &Group, parent: &Shown, here: Place) -> Markup {
     let start = |text: &str| {
         // A spoiler is known only by its end.
-        let words = plain(clipped(text).0);
+        let words = plain(clipped(text));
         words[..words.floor_char_boundary(QUOTED_BYTES)].to_owned()
     };
     html! {

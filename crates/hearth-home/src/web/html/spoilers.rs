@@ -4,16 +4,27 @@ use pulldown_cmark::{Event, TextMergeStream};
 
 use super::markdown::literal_change;
 
-const BARS: &str = "||";
+pub(super) const BARS: &str = "||";
 pub(super) const OPENING: &str = "<span class=\"spoiler\" tabindex=\"0\" title=\"Spoiler\"><span>";
 pub(super) const CLOSING: &str = "</span></span>";
 
 /// Marks the spoilers, which begin and end in the same element, with no space inside their bars. Other bars stay text.
-pub(super) fn mark(events: Vec<Event<'_>>) -> Vec<Event<'_>> {
+/// If the text `is_cut`, one that is open at its end may close after that, and so is covered too.
+pub(super) fn mark(events: Vec<Event<'_>>, is_cut: bool) -> Vec<Event<'_>> {
     let (mut marked, mut depth, mut literal) = (Vec::new(), 0, 0);
     // Where the bars are that may open one, and how deep.
     let mut open = None::<(usize, usize)>;
-    for event in TextMergeStream::new(events.into_iter()) {
+    let events = Vec::from_iter(TextMergeStream::new(events.into_iter()));
+    let last_words = (events.iter()).rposition(|it| matches!(it, Event::Text(_) | Event::Code(_)));
+    // A text that is shown as it was written may have no element around it.
+    for (place, event) in events.into_iter().map(Some).chain([None]).enumerate() {
+        if let Some((at, of)) = open.filter(|_| is_cut && Some(place) > last_words)
+            && (of == depth && matches!(event, Some(Event::End(_))) || event.is_none())
+        {
+            cover(&mut marked, at);
+            open = None;
+        }
+        let Some(event) = event else { break };
         literal += literal_change(&event);
         match &event {
             // An item with a number opens as HTML, and so does the name of a language.
@@ -30,8 +41,7 @@ pub(super) fn mark(events: Vec<Event<'_>>) -> Vec<Event<'_>> {
                         Some((at, of))
                             if of == depth && at + 1 < marked.len() && !is_after_space =>
                         {
-                            marked.splice(at..=at, [Event::InlineHtml(OPENING.into())]);
-                            marked.push(Event::InlineHtml(CLOSING.into()));
+                            cover(&mut marked, at);
                             open = None;
                         }
                         _ => {
@@ -50,4 +60,10 @@ pub(super) fn mark(events: Vec<Event<'_>>) -> Vec<Event<'_>> {
         marked.push(event);
     }
     TextMergeStream::new(marked.into_iter()).collect()
+}
+
+/// Makes a spoiler of all that follows the bars `at` some place.
+fn cover(marked: &mut Vec<Event<'_>>, at: usize) {
+    marked.splice(at..=at, [Event::InlineHtml(OPENING.into())]);
+    marked.push(Event::InlineHtml(CLOSING.into()));
 }

@@ -11,6 +11,8 @@ use crate::views::intents::{about, intent};
 use crate::web::gather::{Group, LISTED, OwnEdit, Subject};
 use crate::web::place::{Page, Place};
 
+const HELD_BACK: &str = "Its text is held back: your server was restored, and has yet to hear from the host whether you retracted it.";
+
 /// Pending, saved or rejected.
 pub(in crate::web) fn state(status: Status, seq: Option<Seq>) -> Markup {
     let (word, symbol) = match status {
@@ -26,7 +28,7 @@ pub(in crate::web) fn state(status: Status, seq: Option<Seq>) -> Markup {
 /// A post that the view does not show. It has the id that it will have there.
 pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup {
     let (me, id) = (group.look.me.did, format!("{pane}-{}", edit.state.id));
-    let Some(text) = &edit.text else {
+    let Some(text) = edit.text.as_deref().or(edit.is_held_back.then_some("")) else {
         return html! {};
     };
     let state = state(edit.state.status, edit.state.seq);
@@ -35,7 +37,8 @@ pub(in crate::web) fn post(group: &Group, pane: &str, edit: &OwnEdit) -> Markup 
             (avatar(me, &group.name(&me)))
             div.content {
                 (header(group, (&me, false), edit.state.id.created_us() / 1000, state))
-                div.text dir="auto" { (markdown(group, clipped(text).0)) }
+                div.text dir="auto" { (markdown(group, clipped(text))) }
+                @if edit.is_held_back { p.muted { (HELD_BACK) } }
                 (read_all(edit))
                 (files::listed(edit))
                 @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
@@ -50,7 +53,7 @@ pub(super) fn change(group: &Group, edit: &OwnEdit) -> Markup {
     html! {
         div.unhurried[edit.state.status == Status::Pending] {
             div.row { small { (what(edit)) } (state(edit.state.status, None)) }
-            @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(group, clipped(text).0)) } }
+            @if let Some(text) = &edit.text { div.text.muted dir="auto" { (markdown(group, clipped(text))) } }
             (read_all(edit))
             @if edit.state.why.as_deref() != Some("unanswered") { (fate(edit)) }
         }
@@ -111,7 +114,7 @@ pub(in crate::web) fn target(edit: &OwnEdit, group: &str, more: Markup) -> Marku
             div.grow {
                 small { "Your post in " bdi { (group) } " · " (time(post.post.created_us() / 1000)) }
                 @match &edit.text {
-                    Some(text) => p.plain dir="auto" { (clipped(text).0) },
+                    Some(text) => p.plain dir="auto" { (clipped(text).text) },
                     None => p.muted { "Its text is not on this server." },
                 }
                 (files::listed(edit))
@@ -136,7 +139,8 @@ fn row(edit: &OwnEdit, group: &str, fate: Markup, more: Markup) -> Markup {
                         " · " (time(edit.state.id.created_us() / 1000))
                     }
                 }
-                @if let Some(text) = edit.text.as_deref().or(about) { p.plain dir="auto" { (clipped(text).0) } }
+                @if let Some(text) = edit.text.as_deref().or(about) { p.plain dir="auto" { (clipped(text).text) } }
+                @if edit.is_held_back { p.muted { (HELD_BACK) } }
                 (read_all(edit))
                 (files::listed(edit))
                 (fate)
@@ -149,7 +153,7 @@ fn row(edit: &OwnEdit, group: &str, fate: Markup, more: Markup) -> Markup {
 /// The way to the rest of a text that is clipped.
 fn read_all(edit: &OwnEdit) -> Markup {
     html! {
-        @if edit.text.as_deref().is_some_and(|text| !clipped(text).1) {
+        @if edit.text.as_deref().is_some_and(|text| clipped(text).is_cut) {
             button.replies type="button" data-adjust={ "dialog=text&object=" (edit.state.id) } { "Read all" }
         }
     }
@@ -197,7 +201,7 @@ fn fate(edit: &OwnEdit) -> Markup {
             Status::Saved => {}
             Status::Pending => div.fate.pending {
                 @if state.why.as_deref() == Some("offline") {
-                    span title=[&state.message] { "It is sent when the group's server can be reached." }
+                    span { "It is sent when the group's server can be reached." }
                 } @else { span { (state.message.as_deref().unwrap_or_default()) } }
                 @if let Some(post) = state.uri.filter(|_| is_post && edit.text.is_some()) {
                     (Call::write(state.group, Change::Retract { post })

@@ -70,7 +70,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
         }
         let reads = look.sees_channel() && follows;
         let reading = &look.tab.reading;
-        backlog = reading.open((group.id, number), count, place.read, reads);
+        backlog = reading.open((group.id, number), count, reads, group.as_of.stale);
         let sought = shown.iter().filter(|it| Some(it.post.index) == place.at);
         let seen = sought.filter(|it| look.sees_channel() && it.text().is_some());
         reading.see((group.id, number), seen.map(|it| it.post.index));
@@ -114,7 +114,7 @@ pub(super) async fn pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, E
         .and_then(|mark| first_new(group, &shown, mark));
     let is_short = step < STEP / 3;
     let content = html! {
-        @if let Some(first) = backlog.skipped { (ways_to_unread(group, channel, number, first..count)) }
+        @if let Some(first) = backlog.unread { (ways_to_unread(group, channel, number, first..count)) }
         div.timeline id={ "timeline-" (channel.id) } role="log" aria-label="Posts" data-first=(window.start)
             data-older=[older] data-newer=[newer] data-short[is_short]
             data-unread=[backlog.unread.filter(|_| look.sees_channel())] {
@@ -203,9 +203,9 @@ fn ways_to_unread(
     unread: Range<u32>,
 ) -> Markup {
     let to = |index| Place::channel(group.id, Some(channel.id)).at(index).href();
-    let mention = group.look.tab.reading.first_mention((group.id, number));
+    let mention = (group.look.tab.reading.mentions((group.id, number)).first()).copied();
     html! {
-        nav #backlog .row aria-label="Unread posts" {
+        nav #backlog .row data-end=(unread.end) aria-label="Unread posts" {
             a.replies href=(to(unread.start)) { "First unread" }
             @if let Some(index) = mention { a.replies href=(to(index)) { "Next mention" } }
             span.grow {}

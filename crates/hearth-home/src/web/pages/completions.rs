@@ -19,8 +19,11 @@ pub(super) fn list(group: &Group) -> Markup {
         found.filter(|it| it.info.standing == Standing::Active && begins_word(it.shown(), &start));
     let mut found = Vec::from_iter(found);
     found.sort_by_key(|it| !it.shown().starts_with(&start));
-    let names = (found.iter().take(OFFERED))
-        .map(|it| it.info.name.as_deref().unwrap_or(Group::tag(&it.info.did)));
+    let names = found.iter().take(OFFERED).map(|it| {
+        let tag = Group::tag(&it.info.did);
+        let name = it.info.name.as_deref().unwrap_or(tag);
+        (if group.calls_a_crowd(name) { tag } else { name }, name)
+    });
     let crowds = [EVERYONE]
         .into_iter()
         .chain(group.core.roles.iter().map(|it| &*it.spec.name));
@@ -28,8 +31,8 @@ pub(super) fn list(group: &Group) -> Markup {
         crowds.filter(|it| group.may(Permission::Announce) && begins_word(&text::fold(it), &start));
     html! {
         datalist #completions data-typed=(typed) {
-            @for name in names { option value=(name) {} }
-            @for name in crowds { option.crowd value=(name) {} }
+            @for (mention, name) in names { option value=(mention) label=(name) {} }
+            @for name in crowds { option.crowd value=(name) label=(name) {} }
         }
     }
 }

@@ -153,6 +153,7 @@ fn group_side(group: &Group, place: &Place, unread: &[Unread], reports: Option<u
                     span.clip { b { bdi { (name) } } small { @if name == Group::tag(&did) { "Set your name" } @else { (Group::tag(&did)) } } }
                 }
                 (tool("keys", "Keyboard", "dialog=keys"))
+                button.tool #sign-out type="button" title="Sign out" aria-label="Sign out" { (icon("exit")) }
             }
         }
     }
@@ -172,8 +173,12 @@ fn own_side(look: &Look, place: &Place, name: &str) -> Markup {
             }
             footer {
                 div.item { (avatar(look.me.did, name)) span.clip { b { bdi { (name) } } small { (Group::tag(&look.me.did)) } } }
-                button.button.small #sign-out type="button" { "Sign out" }
+                (sign_out())
             }
         }
     }
+}
+
+pub(super) fn sign_out() -> Markup {
+    html! { button.button.small #sign-out type="button" { "Sign out" } }
 }

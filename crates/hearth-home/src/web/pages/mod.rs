@@ -21,14 +21,15 @@ mod settings;
 mod thread;
 
 use hearth_core::page::Channel;
-use hearth_core::{GroupId, Within};
+use hearth_core::{Action, EditId, GroupId, Permission, Standing, Within};
 use maud::{Markup, html};
 
 use super::gather::{Group, Look};
-use super::html::{empty, icon, unsent};
+use super::html::{advice, card, empty, icon, unsent};
 use super::place::{Page, Place};
 use crate::Error;
-use crate::api::GroupSummary;
+use crate::api::{GroupSummary, Status};
+use crate::writes::InviteCode;
 
 /// A whole page.
 pub(super) struct Rendered {
@@ -60,13 +61,22 @@ impl Pane {
             beside: html! {},
         }
     }
+
+    /// What stands beside the menu in place of a pane that cannot be shown.
+    fn failed(error: Error) -> Self {
+        Self::sheet("alert", "Hearth", failure(&error))
+    }
+}
+
+fn failure(error: &Error) -> Markup {
+    empty("alert", "This page cannot be shown", advice(error))
 }
 
 pub(super) async fn render(look: &Look<'_>) -> Rendered {
     try_render(look).await.unwrap_or_else(|error| Rendered {
         title: "Hearth".into(),
         place: look.place.clone(),
-        body: empty("alert", "This page cannot be shown", error.to_string()),
+        body: html! { main.pane #main { (failure(&error)) div.row.end { (menu::sign_out()) } } },
     })
 }
 
@@ -80,6 +90,16 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
     let mut followed = groups.clone();
     followed.retain(|it| look.app.link.lock().follows(it.group, &look.me.did));
     let mut place = look.place.clone();
+    let invited = place.invite.as_deref().and_then(InviteCode::parse);
+    let is_in = |it: &&GroupSummary| it.standing == Some(Standing::Active) && it.name.is_some();
+    if let Some(code) = invited
+        && followed
+            .iter()
+            .filter(is_in)
+            .any(|it| it.group == code.group)
+    {
+        place = Place::channel(code.group, None);
+    }
     if place.page.is_none() {
         place.group = place.group.or(followed.first().map(|first| first.group));
     }
@@ -89,16 +109,17 @@ async fn try_render(look: &Look<'_>) -> Result<Rendered, Error> {
         None => None,
     };
     let (pane, group, private) = match group {
-        None => (own_pane(look, &groups).await?, None, None),
-        Some((_, Some(Ok(group)))) => {
-            let (pane, private) = pane_within(&group, &mut place).await?;
-            (pane, Some(group), private)
-        }
+        None => (own_pane(look, &groups).await, None, None),
+        Some((_, Some(Ok(group)))) => match pane_within(&group, &mut place).await {
+            Ok((pane, private)) => (Ok(pane), Some(group), private),
+            Err(error) => (Err(error), Some(group), None),
+        },
         Some((id, seen)) => {
             let why = seen.and_then(Result::err);
-            (outside::pane(look, &groups, id, why).await?, None, None)
+            (outside::pane(look, &groups, id, why).await, None, None)
         }
     };
+    let pane = pane.unwrap_or_else(Pane::failed);
     if place.channel.is_none() {
         look.tab.reading.close();
     }
@@ -160,7 +181,7 @@ async fn pane_within<'a>(
     if place.group == Some(Within::reports(group.id).log()) {
         *place = Place::page(Some(group.id), Page::Reports);
     }
-    let is_listed = matches!(place.page, Some(Page::Search | Page::Pins));
+    let is_listed = matches!(place.page, Some(Page::Search | Page::Pins | Page::Audit));
     let is_named = |it: &&Channel| match place.group == Some(group.id) {
         true => place.page.is_none() && place.channel == Some(it.id),
         false => (place.page.is_none() || is_listed) && it.private_log(group.id) == place.group,
@@ -194,12 +215,30 @@ async fn pane_within<'a>(
         pane.content = html! { (note) (pane.content) };
         pane.symbol = "lock";
     }
+    if let Some(channel) = place.channel.filter(|_| group.may(Permission::Channels)) {
+        pane.content = html! { (rejected_changes(group, channel).await?) (pane.content) };
+    }
     Ok((pane, opened))
+}
+
+/// The member's changes to a channel's settings that were rejected, and that they have yet to deal with.
+async fn rejected_changes(group: &Group<'_>, id: EditId) -> Result<Markup, Error> {
+    let mut edits = group.look.unsaved(Some(group.id)).await?;
+    edits.retain(|it| {
+        it.state.status == Status::Rejected
+            && matches!(it.action, Action::LimitChannel { channel, .. } | Action::RenameChannel { channel, .. }
+                | Action::CloseChannel { channel } if channel == id)
+    });
+    Ok(html! {
+        @if !edits.is_empty() {
+            div #rejected-here { (card("Your changes that were rejected", html! { div { @for edit in &edits { (unsent::line(edit, "")) } } })) }
+        }
+    })
 }
 
 async fn group_pane(group: &Group<'_>, place: &mut Place) -> Result<Pane, Error> {
     match place.page {
-        Some(Page::Search) => search::pane(group).await,
+        Some(Page::Search) => Ok(search::pane(group).await),
         Some(Page::Pins) => pins::pane(group).await,
         Some(Page::Members) => Ok(members::pane(group)),
         Some(Page::Settings) => settings::pane(group).await,

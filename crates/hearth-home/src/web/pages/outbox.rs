@@ -19,12 +19,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         .min(all.saturating_sub(1) / page * page);
     let (unsaved, mut saved) = tokio::try_join!(look.outbox(skip), look.newest_saved())?;
     saved.reverse();
-    let trouble = look
-        .app
-        .link
-        .lock()
-        .trouble()
-        .map(|(_, why)| why.to_owned());
+    let trouble = (look.app.link.lock().trouble()).map(|(_, why)| why.to_owned());
     let list = |edits: &[OwnEdit], none: &str| {
         html! {
             div { @for edit in edits { (unsent::line(edit, group_name(groups, edit.state.group))) } }
@@ -32,7 +27,7 @@ pub(super) async fn pane(look: &Look<'_>, groups: &[GroupSummary]) -> Result<Pan
         }
     };
     let content = html! {
-        @if let Some(why) = trouble { p.banner { (icon("cloud")) "Your server cannot reach its host: " (why) } }
+        @if let Some(why) = trouble { p.banner title=(why) { (icon("cloud")) "Your server cannot reach its host. It keeps trying." } }
         (card("Pending and rejected", html! {
             @if all > 0 { p.muted { (rejected) " rejected, " (pending) " pending" } }
             (list(&unsaved, "Nothing is waiting."))

@@ -92,11 +92,12 @@ fn ways_in(
             html! {},
         ),
         (Some(Standing::Requested), _) => ("", html! { (join("Try to join")) (withdrawal(id)) }),
-        (_, Some("invite_required")) => {
-            ("Joining takes an invite, and it takes no requests.", invite)
-        }
+        (_, Some("invite_required")) => (
+            "Joining takes an invite. It took no requests when you last tried.",
+            html! { (invite) (join("Try again")) },
+        ),
         (_, Some("not_permitted")) if is_request => (
-            "It takes no requests.",
+            "It took no requests when you last asked.",
             html! { (join("Try to join")) (invite) },
         ),
         // Such a join is sent again as a request, and then no longer waits in the outbox.

@@ -57,13 +57,17 @@ pub(super) fn readers(group: &Group, channel: &Channel) -> Markup {
     html! { "the owner and the holders of " b { bdi { (role.map_or("a role", |it| &it.spec.name)) } } }
 }
 
+/// The log and the name of each private channel that the member is in.
+pub(super) fn logs<'a>(group: &'a Group) -> impl Iterator<Item = (GroupId, &'a str)> {
+    let channels = group.core.channels.iter().filter(|it| group.is_in(it));
+    channels.filter_map(|it| Some((it.private_log(group.id)?, &*it.name)))
+}
+
 /// Links from a group's `page` to that of each private channel which the member is in, since each has its own.
 pub(super) fn tabs(group: &Group, page: Page, open: GroupId) -> Markup {
-    let channels = group.core.channels.iter().filter(|it| group.is_in(it));
-    let logs =
-        Vec::from_iter(channels.filter_map(|it| Some((it.private_log(group.id)?, &it.name))));
+    let logs = Vec::from_iter(logs(group));
     let tab = |log: GroupId, label: Markup| {
-        html! { a.item href=(Place::page(Some(log), page).href()) aria-current=[(log == open).then_some("true")] { (label) } }
+        html! { a.item href=(Place::page(Some(log), page).href()) data-searches[page == Page::Search] aria-current=[(log == open).then_some("true")] { (label) } }
     };
     html! {
         @if !logs.is_empty() {

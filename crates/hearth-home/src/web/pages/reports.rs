@@ -9,9 +9,9 @@ use crate::api::{Change, CloseReport};
 use crate::store::complaints;
 use crate::views::Visit;
 use crate::views::reports::Accusation;
-use crate::web::gather::{Group, Shown};
+use crate::web::gather::{Group, Shown, Subject};
 use crate::web::html::post::excerpt;
-use crate::web::html::{Call, empty, person, time};
+use crate::web::html::{Call, empty, person, time, unsent};
 
 /// Open reports on a page, and how many reports of any kind are looked through for them.
 const REPORTS: usize = 20;
@@ -73,8 +73,14 @@ async fn queue(
             },
         );
         let about = match &said {
-            Some(it) => reported(group, it.log, it.post.post, None).await?,
+            Some(it) => Reported {
+                address: address(group, it),
+                ..reported(group, it.log, it.post.post, None).await?
+            },
             None => Reported::default(),
+        };
+        let close = html! {
+            (unsent::marks(log, Subject::Made(report.post.uri.post))) (closing(close))
         };
         let by = (report.post.author, report.post.time);
         cards.push(card(group, report.post.uri.post, by, reason, about, close));
@@ -110,7 +116,7 @@ async fn kept_here(group: &Group<'_>) -> Result<Vec<Markup>, Error> {
             (it.reporter, it.time_ms),
             Some(&it.reason),
             about,
-            close,
+            closing(close),
         ));
     }
     Ok(cards)
@@ -121,6 +127,21 @@ async fn kept_here(group: &Group<'_>) -> Result<Vec<Markup>, Error> {
 struct Reported {
     post: Option<Markup>,
     hide: Markup,
+    /// What is shown if the post is not.
+    address: Markup,
+}
+
+fn address(group: &Group, said: &Accusation) -> Markup {
+    let mut channels = group.core.channels.iter();
+    let channel = channels.find(|it| it.private_log(group.id) == Some(said.log));
+    html! {
+        @if let Some(channel) = channel { " It is said to be in #" bdi { (channel.name) } "." }
+        " Its address is " code { (said.post) }
+    }
+}
+
+fn closing(call: Call) -> Markup {
+    call.button("button small", "Close the report")
 }
 
 /// It comes from its own log, so a moderator who is not in a private channel is not shown it.
@@ -173,6 +194,7 @@ async fn reported(
         )
     };
     Ok(Reported {
+        address: html! {},
         hide: html! {
             @if let Some(it) = shown.as_ref().filter(|it| it.stands()) { (hide(it).button("button small danger", "Hide the post")) }
         },
@@ -191,7 +213,7 @@ fn card(
     (reporter, time_ms): (Did, u64),
     reason: Option<&str>,
     about: Reported,
-    close: Call,
+    close: Markup,
 ) -> Markup {
     html! {
         section.card.stack id={ "report-" (id) } {
@@ -200,8 +222,8 @@ fn card(
                 Some(reason) => p.plain dir="auto" { (reason) },
                 None => p.muted { "Their reason cannot be shown now." },
             }
-            (about.post.unwrap_or_else(|| html! { p.muted { "The post cannot be shown to you now." } }))
-            div.row.end { (about.hide) (close.button("button small", "Close the report")) }
+            (about.post.unwrap_or_else(|| html! { p.muted { "The post cannot be shown to you now." (about.address) } }))
+            div.row.end { (about.hide) (close) }
         }
     }
 }

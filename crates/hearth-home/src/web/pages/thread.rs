@@ -31,14 +31,10 @@ pub(super) async fn pane(
         .posts_at(replies.found[left_out..].iter().copied())
         .await?;
     let head = group.posts_at([root]).await?.pop();
-    if group.look.sees_thread() {
-        let loaded = head
-            .iter()
-            .chain(&shown)
-            .filter(|it| it.body != Body::Loading);
-        let (reading, channel) = (&group.look.tab.reading, (group.id, root.channel));
-        reading.see(channel, loaded.map(|it| it.post.index));
-    }
+    let loaded = (head.iter().chain(&shown)).filter(|it| it.body != Body::Loading);
+    let indexes = loaded.map(|it| it.post.index);
+    let unseen = (group.look.tab.reading).unseen((group.id, root.channel), indexes);
+    let unseen = Vec::from_iter(unseen.iter().map(u32::to_string)).join(",");
     let above = head.as_ref().and_then(|head| head.post.parent);
     let above = group
         .posts_at(above.map(|index| PostAt { index, ..root }))
@@ -65,7 +61,8 @@ pub(super) async fn pane(
                 a.tool #close-thread href=(here.href()) aria-label="Close the thread" { (icon("close")) }
             }
             (stale_banner(group))
-            div.timeline id={ "replies-" (channel.id) "-" (root.index) } role="log" aria-label="Replies" {
+            div.timeline id={ "replies-" (channel.id) "-" (root.index) } role="log" aria-label="Replies"
+                data-unseen=[group.look.sees_thread().then_some(unseen)] {
                 div.start {}
                 @if let Some(head) = &head { (posts.post(head, None, above.first())) }
                 div.divider {

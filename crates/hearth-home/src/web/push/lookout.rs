@@ -16,7 +16,7 @@ use super::retry::{self, Delivery};
 use super::sealing::Sender;
 use super::service;
 use crate::Error;
-use crate::store::pushes::{self, Browser, Notified};
+use crate::store::pushes::{self, Alerts, Browser, Notified};
 use crate::web::App;
 use crate::web::gather::Look;
 use crate::web::place::Place;
@@ -67,7 +67,7 @@ pub(super) async fn keep(app: Arc<App>, did: Did) -> Result<(), Error> {
                 Look::new(&app, &member, &lookout.tab, Place::default(), false),
                 Instant::now(),
             );
-            let mut due = block_in_place(|| newest_alerts(&look, &groups));
+            let alerts = block_in_place(|| alerts(&look, &groups));
             rest = rest.max(began.elapsed() * REST.1);
             if look.is_loading() {
                 let unsettled = lookout
@@ -76,22 +76,27 @@ pub(super) async fn keep(app: Arc<App>, did: Did) -> Result<(), Error> {
                     .filter(|it| groups.contains(it.0));
                 unsettled.for_each(|(_, last)| last.1 = Instant::now() + rest);
             }
-            if !due.is_empty() {
-                let all = browsers(&look).await?;
-                due.retain(|channel, post| {
-                    all.iter().any(|it| it.notified.get(channel) < Some(post))
-                });
-            }
+            let all = match alerts.is_empty() {
+                true => Vec::new(),
+                false => browsers(&look).await?,
+            };
+            let mut due =
+                HashMap::<_, _>::from_iter(alerts.into_iter().filter_map(|(channel, alerts)| {
+                    let news = all
+                        .iter()
+                        .filter_map(|it| alerts.news(it.notified.get(&channel)));
+                    Some((channel, ((alerts.epoch, news.max()?), alerts)))
+                }));
             // A busy channel always has a newer post, even for a member who is keeping up with it.
             lookout.waiting.retain(|channel, (_, post)| {
                 due.contains_key(channel) && !lookout.tab.reading.has_read(*channel, *post)
             });
-            due.retain(|channel, post| {
+            due.retain(|channel, (post, _)| {
                 let (since, _) = lookout.waiting.entry(*channel).or_insert((began, *post));
                 since.elapsed() > GRACE
             });
-            for (channel, post) in due {
-                if tell(&look, channel, post).await? {
+            for (channel, (_, alerts)) in due {
+                if tell(&look, channel, &alerts).await? {
                     lookout.waiting.remove(&channel);
                 }
             }
@@ -125,13 +130,20 @@ impl Lookout {
     }
 }
 
-fn newest_alerts(look: &Look, groups: &[GroupId]) -> Notified {
+fn alerts(look: &Look, groups: &[GroupId]) -> Notified {
     let mut found = Notified::new();
     for &group in groups {
         let channels = look.unread(group);
         let epoch = (look.app.link.lock().view_for(group, &look.me.did)).and_then(View::epoch);
         found.extend((0..).zip(channels).filter_map(|(number, unread)| {
-            Some(((group, number), (epoch?, unread.newest_alert?)))
+            let (newest, channel) = (unread.newest_alert?, (group, number));
+            let mentions = look.tab.reading.mentions(channel).into_iter().rev();
+            let alerts = Alerts {
+                epoch: epoch?,
+                newest,
+                mentions: Some(mentions.take(pushes::MENTIONS).collect()),
+            };
+            Some((channel, alerts))
         }));
     }
     found
@@ -139,7 +151,7 @@ fn newest_alerts(look: &Look, groups: &[GroupId]) -> Notified {
 
 impl Notice {
     fn of(look: &Look, (group, channel): (GroupId, ChannelNo), index: u32) -> Option<Self> {
-        let news = match look.tab.reading.last_mention((group, channel)) == Some(index) {
+        let news = match look.tab.reading.mentions((group, channel)).contains(&index) {
             true => "You were mentioned or answered",
             false => "There are new posts",
         };
@@ -174,26 +186,31 @@ async fn browsers(look: &Look<'_>) -> Result<Vec<Browser>, Error> {
 async fn tell(
     look: &Look<'_>,
     channel: (GroupId, ChannelNo),
-    post: (u32, u32),
+    alerts: &Alerts,
 ) -> Result<bool, Error> {
-    let Some(notice) = Notice::of(look, channel, post.1) else {
-        return Ok(false);
-    };
     let (app, sender) = (look.app, Sender::of(look.me));
-    let all = browsers(look).await?.into_iter();
-    let owed = all.filter(|it| it.notified.get(&channel) < Some(&post));
-    let (resting, ready): (Vec<_>, Vec<_>) =
-        owed.partition(|it| retry::is_resting(it.rests_until_ms, now_ms()));
-    let text = serde_json::to_vec(&notice).expect("plain data");
-    let deliver = |to| service::deliver(app, &sender, to, &text);
-    let outcomes = join_all(ready.iter().map(|it| &it.subscription).map(deliver)).await;
-    let mut is_done = resting.is_empty();
-    for (browser, outcome) in ready.into_iter().zip(outcomes) {
+    let (mut ready, mut is_done) = (Vec::new(), true);
+    for browser in browsers(look).await? {
+        let Some(index) = alerts.news(browser.notified.get(&channel)) else {
+            continue;
+        };
+        match Notice::of(look, channel, index) {
+            Some(notice) if !retry::is_resting(browser.rests_until_ms, now_ms()) => {
+                ready.push((browser, serde_json::to_vec(&notice).expect("plain data")));
+            }
+            _ => is_done = false,
+        }
+    }
+    let deliveries =
+        (ready.iter()).map(|(to, text)| service::deliver(app, &sender, &to.subscription, text));
+    let outcomes = join_all(deliveries).await;
+    for ((browser, _), outcome) in ready.into_iter().zip(outcomes) {
+        let told = alerts.clone().and(browser.notified.get(&channel));
         is_done &= !matches!(outcome, Delivery::PutOff(_));
         let (session, failures) = (browser.session, browser.failures);
         let endpoint = browser.subscription.endpoint;
         let noted = app.db.write(move |db| match outcome {
-            Delivery::Taken => pushes::put_notified(db, session, channel, post),
+            Delivery::Taken => pushes::put_notified(db, session, channel, &told),
             Delivery::Refused => pushes::forget(db, &endpoint),
             Delivery::PutOff(asked) => {
                 pushes::put_off(db, &endpoint, now_ms() + retry::rest_ms(asked, failures))

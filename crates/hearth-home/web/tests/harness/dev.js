@@ -183,12 +183,17 @@ export class Dev {
     return new Cli(dir);
   }
 
-  /** @param {string} name A personal server, which is restarted where it can reach no node. */
-  async goOffline(name) {
+  /** @param {string} name The command that starts this personal server where it can reach no node. */
+  offline(name) {
     const { port } = /** @type {import("node:net").AddressInfo} */ (this.#deadEnd.address());
     const command = this.process(name).command.filter((word) => !word.startsWith("--server="));
+    return [...command, `--server=127.0.0.1:${port}`];
+  }
+
+  /** @param {string} name A personal server, which is restarted so. */
+  async goOffline(name) {
     await this.kill(name);
-    await this.restart(name, [...command, `--server=127.0.0.1:${port}`]);
+    await this.restart(name, this.offline(name));
   }
 
   /** @param {string} name */

@@ -152,7 +152,7 @@ pub(super) fn role(group: &Group) -> Content {
     let fields = html! {
         div.row.fields {
             (name_field(&format!("{path}/name"), &spec.name))
-            (field("Rank", html! { input type="number" name={ (path) "/rank" } min="0" max=(below.unwrap_or(u16::MAX)) required value=(spec.rank); }))
+            (field("Rank", html! { input type="number" name={ (path) "/rank" } min="1" max=(below.unwrap_or(u16::MAX)) required value=(spec.rank); }))
         }
         small { "A member can remove, time out and ban only those of a lower rank. Someone with no role has rank 0." }
         @for it in Permission::ALL {

@@ -46,10 +46,12 @@ pub(super) fn dialog(group: &Group, did: Did) -> Content {
             }
             @if let Some(seated) = &seated { (tags(group, seated)) }
         }
+        @if let Some(seated) = seated.as_ref().filter(|it| did == group.look.me.did || group.outranks(it)) {
+            @if seated.1.standing == Standing::Active { (roles(group, seated)) }
+        }
         @if let Some(seated) = seated.filter(|seated| group.outranks(seated)) {
-            @if seated.1.standing == Standing::Active { (roles(group, &seated)) }
             @if seated.1.standing != Standing::Banned && (group.may(Permission::Remove) || group.may(Permission::Ban)) {
-                (field("Reason", html! { input #reason type="text" autocomplete="off" dir="auto" maxlength=(limits::REASON_BYTES); }))
+                (field("Reason", html! { input #reason type="text" autocomplete="off" dir="auto" data-most-bytes=(limits::REASON_BYTES); }))
                 small { "It is optional, and is shown to them. It stays in the audit log for good, where the whole group can read it." }
             }
             @if seated.1.standing == Standing::Active { (timeout(group, &seated)) }

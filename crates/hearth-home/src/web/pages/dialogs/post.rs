@@ -8,7 +8,7 @@ use crate::Error;
 use crate::api::Change;
 use crate::web::gather::{Body, Group, Look, Shown};
 use crate::web::html::post::react;
-use crate::web::html::{Call, field, files, icon, markdown, time, unsent};
+use crate::web::html::{Call, Extract, field, files, icon, markdown, time, unsent};
 use crate::web::place::{Dialog, Place};
 use crate::web::questions::RETRACT;
 use crate::writes::reports::REASON_LETTERS;
@@ -98,6 +98,7 @@ async fn revise(group: &Group<'_>, shown: &Shown) -> Result<Option<Content>, Err
     };
     let form = Call::write(group.id, Change::Revise { post, text })
         .quiet()
+        .if_changed()
         .form("stack", fields);
     Ok(Some(("Revise your post".into(), form)))
 }
@@ -120,7 +121,7 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
     let hidden = shown.body == Body::Hidden;
     let content = html! {
         small { "Entry " (shown.post.seq) " of the group's log, " (time(shown.post.time)) }
-        @if let Some(text) = shown.text() { div.text dir="auto" { (markdown(group, text)) } }
+        @if let Some(text) = shown.text() { div.text dir="auto" { (markdown(group, Extract::whole(text))) } }
         div {
             button.item type="button" data-copy=(post) autofocus { (icon("link")) "Copy its address" }
             button.item type="button" data-link=(Place::channel(group.id, Some(shown.channel)).at(shown.post.index).href()) {
@@ -134,6 +135,7 @@ async fn menu(group: &Group<'_>, shown: &Shown) -> Result<Content, Error> {
                     .button("item", html! { (icon("shield")) @if hidden { "Show it again" } @else { "Hide it" } }))
             }
             @if group.may(Permission::Hide) && shown.stands() { (clearings(group, shown)) }
+            @if group.may(Permission::Pin) { (unpinnings(group, shown)) }
             @if !own && shown.stands() && group.standing == Some(Standing::Active) {
                 button.item type="button" data-adjust="dialog=report" { (icon("alert")) "Report it" }
             }
@@ -161,6 +163,20 @@ fn clearings(group: &Group, shown: &Shown) -> Markup {
             div id={ "clear-" (emoji) } {
                 (Call::write(group.id, Change::ClearReaction { post, emoji: emoji.clone() }).confirm_as(group, &action)
                     .button("item", html! { (icon("close")) span { "Clear the reaction " bdi { (emoji) } } }))
+            }
+        }
+    }
+}
+
+/// A button for each list that has the post.
+fn unpinnings(group: &Group, shown: &Shown) -> Markup {
+    let (post, index) = (shown.post.uri, shown.post.index);
+    let at = (group.core.channel(&shown.channel)).map(|(channel, _)| PostAt { channel, index });
+    html! {
+        @for list in group.core.lists.iter().filter(|it| it.pinned().any(|pin| Some(pin.at) == at)) {
+            div id={ "unpin-" (list.name) } {
+                (Call::write(group.id, Change::Unpin { list: list.name.clone(), post })
+                    .button("item", html! { (icon("pin")) span { "Unpin it from " bdi { (list.name) } } }))
             }
         }
     }
