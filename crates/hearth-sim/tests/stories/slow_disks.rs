@@ -268,3 +268,21 @@ fn is_level(cluster: &crate::Cluster, id: NodeId) -> bool {
     let view = cluster.view(id).unwrap();
     view.is_ready() && !view.is_behind()
 }
+
+#[test]
+fn a_survey_after_a_power_cut_waits_for_a_slow_voter() {
+    for (seed, job_ms) in (0..6).zip([1_000, 2_000, 3_000].into_iter().cycle()) {
+        let cluster = &mut crate::Cluster::new(Settings::small(3), seed);
+        cluster.set_least_job_ms(B, job_ms);
+        crate::write(cluster, A);
+        cluster
+            .ids()
+            .into_iter()
+            .for_each(|id| cluster.cut_power(id));
+        cluster.ids().into_iter().for_each(|id| cluster.start(id));
+        let began_ms = cluster.now_ms();
+        crate::write(cluster, A);
+        let took_ms = cluster.now_ms() - began_ms;
+        assert!(took_ms < 12 * job_ms, "seed {seed}: {took_ms} ms");
+    }
+}

@@ -256,12 +256,12 @@ impl Replica {
 
     pub(super) fn beat_survey(&mut self, host: &mut Host) {
         if let Some(round) = &self.survey.round {
-            let trips_ms = self
-                .voting_nodes()
-                .into_iter()
-                .filter_map(|it| host.trip_ms(it));
-            let limit_ms =
-                SURVEY_MS + 4 * host.writer.took_ms + delay_ms(trips_ms.max().unwrap_or(0));
+            // It may need every node's answer, which waits for that node's line and disk.
+            let nodes = self.voting_nodes();
+            let trip_ms = nodes.iter().filter_map(|it| host.trip_ms(*it)).max();
+            let exchanges_ms = nodes.iter().filter_map(|it| host.exchange_ms(*it));
+            let disk_ms = exchanges_ms.fold(4 * host.writer.took_ms, u64::max);
+            let limit_ms = SURVEY_MS + disk_ms + delay_ms(trip_ms.unwrap_or(0));
             if host.now_ms - round.since_ms >= limit_ms + round.extra_ms {
                 self.survey.round = None;
             }
