@@ -67,6 +67,7 @@ impl Document {
         // A type that goes both ways is described as it is read, which allows all that is written.
         let mut schemas = self.replies.take_definitions(true);
         schemas.extend(self.requests.take_definitions(true));
+        name_inner_objects(&mut schemas);
         let token = |what| json!({"type": "http", "scheme": "bearer", "description": what});
         json!({
             "openapi": "3.1.0",
@@ -100,6 +101,26 @@ impl Document {
             },
         })
     }
+}
+
+/// Makes a schema of its own of each object inside a variant, such as `ChangePost`. openapi-python-client drops any
+/// variant that has a nameless one.
+fn name_inner_objects(schemas: &mut Map<String, Value>) {
+    let mut named = Map::new();
+    for (name, schema) in &mut *schemas {
+        let variants = schema.get_mut("oneOf").and_then(Value::as_array_mut);
+        let fields = (variants.into_iter().flatten())
+            .filter_map(|it| it.get_mut("properties")?.as_object_mut());
+        for (field, inner) in fields.flatten().filter(|it| it.1["type"] == "object") {
+            let words = field.split('_').map(|it| it.split_at(1));
+            let words = words.map(|(first, rest)| first.to_uppercase() + rest);
+            let name = name.clone() + &String::from_iter(words);
+            let link = json!({"$ref": format!("#/components/schemas/{name}")});
+            named.insert(name, std::mem::replace(inner, link));
+        }
+    }
+    assert!(named.keys().all(|it| !schemas.contains_key(it)));
+    schemas.extend(named);
 }
 
 #[test]

@@ -50,6 +50,11 @@ pub struct Archive {
     pub next: Option<u64>,
 }
 
+/// An object of the host's, which is to be kept as it is.
+#[derive(JsonSchema)]
+#[expect(dead_code, reason = "it only describes")]
+struct Opaque(serde_json::Map<String, serde_json::Value>);
+
 /// One line of an export.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
@@ -75,7 +80,7 @@ pub enum Item {
     /// that it was written behind. `proofs` are the host's of its verdict, unless an earlier line has them. `text` is only for people to read.
     Edit {
         run: Blob,
-        #[schemars(with = "Option<serde_json::Map<String, serde_json::Value>>")]
+        #[schemars(with = "Option<Opaque>")]
         verdict: Option<Verdict>,
         refusal: Option<String>,
         body: Option<Blob>,
@@ -89,7 +94,7 @@ pub enum Item {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         guards: Vec<EditId>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        #[schemars(with = "Vec<serde_json::Map<String, serde_json::Value>>")]
+        #[schemars(with = "Vec<Opaque>")]
         proofs: Vec<Signed<Attestation>>,
         text: Option<String>,
     },
