@@ -134,8 +134,7 @@ impl Consensus {
     /// How long a question and its answer wait for the slowest disk, of this node's and its present peers'.
     pub fn disk_exchange_ms(&self) -> u64 {
         let nodes = self.host.peers.active.iter().chain([&self.host.node]);
-        let exchanges = nodes.filter_map(|node| self.host.exchange_ms(*node));
-        exchanges.max().unwrap_or(0)
+        self.host.slowest_exchange_ms(nodes.copied())
     }
 
     /// Whether this node is writing, and most of those that it hears have disks so slow that a verdict takes seconds.

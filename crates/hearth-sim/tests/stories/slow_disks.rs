@@ -286,3 +286,22 @@ fn a_survey_after_a_power_cut_waits_for_a_slow_voter() {
         assert!(took_ms < 12 * job_ms, "seed {seed}: {took_ms} ms");
     }
 }
+
+#[test]
+fn a_leader_waits_for_a_slow_voter_to_let_an_emptied_node_back_in() {
+    for (seed, job_ms) in (0..).zip([1_000, 2_000, 4_000]) {
+        let cluster = &mut crate::Cluster::new(Settings::small(3), seed);
+        cluster.set_least_job_ms(B, job_ms);
+        for _ in 0..20 {
+            crate::write(cluster, A);
+            cluster.wait(job_ms / 3);
+        }
+        let term = crate::status(cluster, A).term;
+        cluster.kill(C);
+        cluster.swap_disk(C, Default::default());
+        cluster.start(C);
+        crate::write(cluster, A);
+        cluster.wait_until("it votes", |it| crate::answers(it, C));
+        assert_eq!(crate::status(cluster, A).term, term, "seed {seed}");
+    }
+}

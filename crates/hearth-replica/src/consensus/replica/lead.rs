@@ -184,7 +184,9 @@ impl Replica {
         // It can give no snapshot to a voter that lags, and so cannot let in a replica that has
         // state and no vote yet. Only a survey can, and that needs a shard with no leader.
         let stuck_beats = self.lead.as_ref().map_or(0, |lead| lead.stuck_beats);
-        let stuck_beats = stuck_beats.saturating_sub(host.writer.slack_ms() / BEAT_MS);
+        let followers = self.voters().filter(|it| *it != host.node);
+        let slack_ms = (host.slowest_exchange_ms(followers) / 2).max(host.writer.slack_ms());
+        let stuck_beats = stuck_beats.saturating_sub(slack_ms / BEAT_MS);
         let needs_survey = stuck_beats >= STUCK_BEATS && self.cannot_swap_in(host);
         let gives_way = needs_survey
             || self.lacks_state() && stuck_beats >= GIVE_WAY_BEATS
@@ -579,8 +581,8 @@ impl Replica {
             }
             host.spare_returns -= 1;
         }
-        let exchange_ms = host.exchange_ms(successor.node()).unwrap_or(0);
-        lead.hand_over_ms = host.now_ms + HAND_OVER_MS + exchange_ms.max(host.writer.exchange_ms());
+        let exchange_ms = host.slowest_exchange_ms([host.node, successor.node()]);
+        lead.hand_over_ms = host.now_ms + HAND_OVER_MS + exchange_ms;
         self.step_locally(MessageType::MsgTransferLeader, successor.0);
     }
 }

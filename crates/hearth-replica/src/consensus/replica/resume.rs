@@ -259,8 +259,7 @@ impl Replica {
             // It may need every node's answer, which waits for that node's line and disk.
             let nodes = self.voting_nodes();
             let trip_ms = nodes.iter().filter_map(|it| host.trip_ms(*it)).max();
-            let exchanges_ms = nodes.iter().filter_map(|it| host.exchange_ms(*it));
-            let disk_ms = exchanges_ms.fold(4 * host.writer.took_ms, u64::max);
+            let disk_ms = host.slowest_exchange_ms(nodes).max(4 * host.writer.took_ms);
             let limit_ms = SURVEY_MS + disk_ms + delay_ms(trip_ms.unwrap_or(0));
             if host.now_ms - round.since_ms >= limit_ms + round.extra_ms {
                 self.survey.round = None;
