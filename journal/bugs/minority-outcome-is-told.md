@@ -38,4 +38,4 @@ An unchecked state is given out as a snapshot once too few other states are left
 **What is left.**
 
 - The mark at first [covered no pages](wrong-pages-are-served.md), and [reached the disk late](second-vote-after-crash.md). Both are fixed.
-- The catalog gives no verdicts, and is compared only by its checkpoints.
+- The catalog gives no verdicts, and is compared only by its checkpoints. [An attempt to change that](../experiments/catalog-agreement/README.md) failed.
