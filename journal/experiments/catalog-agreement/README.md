@@ -16,7 +16,8 @@ So a node whose bug or bad memory gave it another catalog routes by that for up 
 | `an_image_from_before_the_growth_does_not_outrank_a_majority_that_has_rebooted` | Its set-up never got a leader. |
 | `a_follower_on_a_thin_line_is_sent_what_it_missed_about_once` | The follower needed a snapshot. |
 
-The first three guard saved edits. A likely cause is that the rules for reboots and custody read the catalog just when no majority is there to agree on it. The patch also changes the simulator's random draws, which could explain some.
+All but the last guard saved edits. A likely cause is that the rules for reboots and custody read the catalog just when no majority is there to agree on it.
+The patch also changes the simulator's random draws. So we ran the five without it on 30 seeds: only the last failed, on one seed.
 
 ## What else stands in the way
 
