@@ -133,7 +133,7 @@ impl Replica {
             let nodes = self.members.placement.nodes.iter();
             let before = nodes.take_while(|node| **node != host.node);
             let turn = before.filter(|node| Some(**node) != gone).count() as u64;
-            let wait_ms = FIRST_TURN_MS + turn * TURN_MS + self.disk_wait_ms(host);
+            let wait_ms = FIRST_TURN_MS + turn * TURN_MS + self.disk_wait_ms(host, gone);
             self.campaign_in(host, wait_ms, 100 * turn);
         }
     }
@@ -172,8 +172,9 @@ impl Replica {
 
     /// How long this node lets a voter go first whose disk is over twice as quick. Their votes would
     /// otherwise cross while this one's is being synced.
-    fn disk_wait_ms(&self, host: &Host) -> u64 {
-        let all_ms = (self.members.all_voters()).filter_map(|id| host.exchange_ms(id.node()));
+    fn disk_wait_ms(&self, host: &Host, gone: Option<NodeId>) -> u64 {
+        let nodes = self.members.all_voters().map(|id| id.node());
+        let all_ms = (nodes.filter(|it| Some(*it) != gone)).filter_map(|it| host.exchange_ms(it));
         let (own_ms, least_ms) = (host.writer.exchange_ms(), all_ms.min().unwrap_or(0));
         own_ms.saturating_sub(2 * least_ms + BEAT_MS)
     }
