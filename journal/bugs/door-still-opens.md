@@ -14,6 +14,6 @@ The same tester found that `resend` undid a later ban, hiding or lifting of a ti
 
 **Cost.** A change that turns approval on and sets a join limit can replace another's limit. A member whose server was behind can meet a conflict with a change that they had heard of elsewhere. After a loss, approval may have to be turned off again.
 
-**What is left.** A change that shuts the door can still fail for another reason, such as a newer profile, and then holds back no post. The web app asks its questions in one request and writes in the next, so a change that arrives between the two counts as seen.
+**What is left.** A change that shuts the door can still fail for another reason, such as a newer profile, and then holds back no post. A change between the web app's questions and its write also counted as seen, which [is fixed](change-after-the-question-counts-as-seen.md).
 
 The first fix had also raised the [ranking test's](../ranking.md) excused outcomes that are too loose from 150 to 207, over 1,000 seeds, since lost tightenings with no proof met conflicts. Those now pass, and the count is 154.

@@ -234,11 +234,11 @@ async fn follow(State(app): State<Arc<App>>, request: Request) -> Result<Respons
         .into_response())
 }
 
-/// Whatever a member's token posts is marked as a bot's.
+/// Whatever a member's token posts or revises is marked as a bot's.
 async fn write(State(app): State<Arc<App>>, request: Request) -> Result<Response, Error> {
     let has_token = request.extensions().get::<AppToken>().is_some();
     let (named, mut input) = parse::<WriteOnce>(request).await?;
-    if let Change::Post { bot, .. } = &mut input.change {
+    if let Change::Post { bot, .. } | Change::Revise { bot, .. } = &mut input.change {
         *bot |= has_token;
     }
     let written = to_its_end(async move {

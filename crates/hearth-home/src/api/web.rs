@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::strict::strictly;
-use super::{Resend, Write};
+use super::{Access, Resend, Write};
 
 /// Makes a link that opens the web app as the member.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
@@ -103,6 +103,8 @@ impl TryFrom<Value> for Intended {
 pub struct Questions {
     /// Each needs a yes.
     pub questions: Vec<String>,
+    /// The `saw` of each request that changes who can read its group.
+    pub saw: Vec<Option<Access>>,
 }
 
 /// Adds a peer that is dialled only where a published address would be. A browser's member need not

@@ -31,7 +31,8 @@ pub struct WriteOnce {
 /// What a member wants, in their own terms. The server finds the ids that the edit must name.
 ///
 /// `replaces` is the version that the member saw. If it is given, and there is a newer one, the
-/// change is refused. The `reason` for a removal, a ban or a timeout is a second edit, which stays in the group's log.
+/// change is refused. `saw` is who could read the group when they were asked. If it is given, a change that would open
+/// the group together with a later one is a conflict. The `reason` for a removal, a ban or a timeout is a second edit, which stays in the group's log.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
@@ -45,6 +46,8 @@ pub enum Change {
         public: Option<bool>,
         open: Option<bool>,
         replaces: Option<EditId>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        saw: Option<Access>,
     },
     /// Makes another member the owner.
     HandOver { member: Did },
@@ -59,6 +62,8 @@ pub enum Change {
     SetDoor {
         approval: Option<bool>,
         joins_per_minute: Option<u16>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        saw: Option<Access>,
     },
     /// Sets one's display name in the group. An empty one clears it.
     SetName { name: String },
@@ -161,8 +166,13 @@ pub enum Change {
     },
     /// Posts the address where this server listens for peers.
     Publish {},
-    /// Gives one's own post a new text. Its attachments stay.
-    Revise { post: PostUri, text: String },
+    /// Gives one's own post a new text. Its attachments stay, and so does its badge. `bot` gives it one.
+    Revise {
+        post: PostUri,
+        text: String,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        bot: bool,
+    },
     /// Adds a reaction, or takes it away.
     React {
         post: PostUri,
@@ -173,6 +183,17 @@ pub enum Change {
     Retract { post: PostUri },
     /// Gives up on a pending edit that waits for one that is lost.
     Abandon { edit: EditId },
+}
+
+/// Some of the three settings that together decide who can read a group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Access {
+    /// Whether anyone can read it.
+    pub public: Option<bool>,
+    /// Whether joining takes no invite.
+    pub open: Option<bool>,
+    /// Whether someone without an invite must be approved.
+    pub approval: Option<bool>,
 }
 
 /// The edits that one request made.
@@ -253,6 +274,9 @@ pub struct Resend {
     /// Whether to send it even if it would replace someone's change, or gain readers. If not, that is refused.
     #[serde(default)]
     pub yes: bool,
+    /// The questions that the member has agreed to. If there are no others, that does in place of `yes`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub agreed: Vec<String>,
 }
 
 /// Retracts all the member's posts.

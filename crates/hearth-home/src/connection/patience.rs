@@ -79,6 +79,7 @@ mod tests {
         let change = || Change::SetDoor {
             approval: Some(true),
             joins_per_minute: None,
+            saw: None,
         };
         // Alone, each would wait a second in its turn.
         let writes = join_all((0..100).map(|_| write(Some(group.clone()), change())));

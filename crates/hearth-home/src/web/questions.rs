@@ -8,11 +8,10 @@ use hearth_core::{Action, Did, GroupId};
 
 use super::gather::Group;
 use crate::Error;
-use crate::api::{Change, Intended, Questions, Weigh};
+use crate::api::{Access, Change, Intended, Questions, Weigh};
 use crate::members::Member;
 use crate::views::{CONFIRM_PATIENCE, Visit};
 use crate::web::App;
-use crate::writes::Access;
 
 /// Requests that are weighed together.
 const REQUESTS: usize = 8;
@@ -21,7 +20,8 @@ impl App {
     pub(crate) async fn weigh(&self, member: &Member, request: Weigh) -> Result<Questions, Error> {
         hearth_core::Invalid::within("the number of requests", request.requests.len(), REQUESTS)?;
         let (mut questions, mut changes) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-        for intended in request.requests {
+        let mut saw = vec![None; request.requests.len()];
+        for (intended, saw) in request.requests.into_iter().zip(&mut saw) {
             let (group, access) = match intended {
                 Intended::Write(ref write) if let Change::Found { profile } = &write.change => {
                     questions.extend(Access::question_on_founding(profile));
@@ -42,7 +42,7 @@ impl App {
                 }
             };
             if access != Access::default() {
-                changes.entry(group).or_default().push(access);
+                changes.entry(group).or_default().push((access, saw));
             }
         }
         for (group, changes) in changes {
@@ -51,10 +51,16 @@ impl App {
                 Some(core) => core,
                 None => (self.views.current_outlook(member, group, CONFIRM_PATIENCE)).await?,
             };
+            let (mut seen, (changes, slots)): (_, (Vec<_>, Vec<_>)) =
+                (Access::of(&core), changes.into_iter().unzip());
             questions.extend(Access::question_on_all(&changes, &core));
+            // Each is made after those before it.
+            for (change, saw) in changes.iter().zip(slots) {
+                (*saw, seen) = (Some(seen), change.over(seen));
+            }
         }
         questions.dedup();
-        Ok(Questions { questions })
+        Ok(Questions { questions, saw })
     }
 
     async fn question(

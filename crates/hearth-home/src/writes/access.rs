@@ -3,17 +3,25 @@
 use hearth_core::page::Core;
 use hearth_core::{Action, Profile};
 
-use crate::api::Change;
-
-/// Changes to the three settings that together decide who can read a group.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Access {
-    public: Option<bool>,
-    open: Option<bool>,
-    approval: Option<bool>,
-}
+use crate::api::{Access, Change};
 
 impl Access {
+    /// All three as a group has them.
+    pub(crate) fn of(core: &Core) -> Self {
+        Self {
+            public: Some(core.profile.public),
+            open: Some(core.profile.open),
+            approval: Some(core.door.approval),
+        }
+    }
+
+    /// Gives a core those that are set.
+    pub(super) fn put_in(self, core: &mut Core) {
+        core.profile.public = self.public.unwrap_or(core.profile.public);
+        core.profile.open = self.open.unwrap_or(core.profile.open);
+        core.door.approval = self.approval.unwrap_or(core.door.approval);
+    }
+
     pub(crate) fn set_by(change: &Change) -> Self {
         match *change {
             Change::SetProfile { public, open, .. } => Self {
@@ -82,7 +90,7 @@ impl Access {
         }
     }
 
-    fn over(self, earlier: Self) -> Self {
+    pub(crate) fn over(self, earlier: Self) -> Self {
         Self {
             public: self.public.or(earlier.public),
             open: self.open.or(earlier.open),

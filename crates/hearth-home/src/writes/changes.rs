@@ -148,8 +148,9 @@ impl Writes {
                     parent,
                 })?
             }
-            Change::Revise { post, text } => {
-                self.revision(member, group, post, text, fetched).await?
+            Change::Revise { post, text, bot } => {
+                self.revision(member, group, post, (text, bot), fetched)
+                    .await?
             }
             Change::Publish {} => {
                 let card = self.reach.card(&member.device)?.to_string();
@@ -344,6 +345,7 @@ impl Writes {
                 public,
                 open,
                 replaces,
+                ..
             } => {
                 let core = core().await?;
                 let old = core.profile.clone();
@@ -433,6 +435,7 @@ impl Writes {
             Change::SetDoor {
                 approval,
                 joins_per_minute,
+                ..
             } => {
                 let action = Action::SetDoor {
                     approval,

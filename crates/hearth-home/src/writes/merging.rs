@@ -68,6 +68,7 @@ impl Writes {
             edit,
             channel: None,
             yes: false,
+            agreed: Vec::new(),
         };
         if shuts_strangers_out(self.again(&member, request.clone()).await?.action()) {
             self.resend(&member, request).await?;

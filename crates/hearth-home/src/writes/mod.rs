@@ -32,7 +32,6 @@ mod warming;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::access::Access;
 pub(crate) use self::changes::posts_named;
 pub(crate) use self::invite::InviteCode;
 use crate::accepting::Intake;

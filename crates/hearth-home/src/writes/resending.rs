@@ -22,9 +22,9 @@ use super::premises::Premises;
 use super::rebasing::{Base, rebase};
 use super::revising::Fetched;
 use super::texts::{Composed, Matter};
-use super::{Access, Prepared, REFRESH_PATIENCE, audience, writing};
+use super::{Prepared, REFRESH_PATIENCE, audience, writing};
 use crate::Error;
-use crate::api::{Resend, Written};
+use crate::api::{Access, Resend, Written};
 use crate::connection::patience;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
@@ -71,9 +71,9 @@ impl Writes {
             self.check_undelivered(member, stored.group, post).await?;
         }
         let _turn = self.intake.turn(member).await;
-        let has_agreed = request.yes;
+        let (yes, agreed) = (request.yes, request.agreed.clone());
         let again = self.again_with(member, request, fetched, premises).await?;
-        if !has_agreed && !again.questions.is_empty() {
+        if !yes && !again.questions.iter().all(|it| agreed.contains(it)) {
             return Err(Error::Invalid(format!(
                 "{} Nothing was sent. If you agree, send it again and say yes, which is --yes on the command line.",
                 again.questions.join(" ")
@@ -201,8 +201,9 @@ impl Writes {
             Action::Revise { post, .. } => {
                 let (owner, old) = (member.did, stored.clone());
                 let matter = self.db.read(move |db| Matter::of(db, &old)).await?;
-                let text = matter.ok_or_else(retracted)?.text;
-                (self.revision(member, group, PostUri { owner, post }, text, fetched)).await?
+                let Matter { text, bot, .. } = matter.ok_or_else(retracted)?;
+                (self.revision(member, group, PostUri { owner, post }, (text, bot), fetched))
+                    .await?
             }
             Action::CreateInvite { .. } | Action::RevokeKey { .. } | Action::Vouch { .. } => {
                 return Err(Error::Invalid(

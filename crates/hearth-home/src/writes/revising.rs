@@ -45,7 +45,7 @@ impl Writes {
         member: &Member,
         group: GroupId,
         uri: PostUri,
-        text: String,
+        (text, is_bots): (String, bool),
         fetched: Fetched,
     ) -> Result<Composed, Error> {
         let post = uri.post;
@@ -56,7 +56,8 @@ impl Writes {
             (None, None) => self.shown_matter(member, group, post).await?,
         };
         let replaces = self.newest_version(member, group, post, &versions).await;
-        Matter { text, ..kept }.pinned(|content| Action::Revise {
+        let bot = kept.bot || is_bots;
+        Matter { text, bot, ..kept }.pinned(|content| Action::Revise {
             post,
             replaces,
             content,

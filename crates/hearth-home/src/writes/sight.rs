@@ -4,10 +4,10 @@ use hearth_core::page::Core;
 use hearth_core::wire::call::GetMembers;
 use hearth_core::{Action, Did, GroupId, Page, SeenTimeout, Seq};
 
+use super::REFRESH_PATIENCE;
 use super::Writes;
-use super::{Access, REFRESH_PATIENCE};
 use crate::Error;
-use crate::api::Change;
+use crate::api::{Access, Change};
 use crate::members::Member;
 use crate::store::edits;
 
@@ -68,12 +68,18 @@ impl Writes {
         change: &Change,
     ) -> Result<Option<Shown>, Error> {
         Ok(match *change {
-            Change::SetProfile { .. } | Change::SetDoor { .. } | Change::LimitChannel { .. } => {
-                self.views
-                    .outlook(member, group)
-                    .await?
-                    .map(|it| Shown::Core(it.into()))
+            Change::SetProfile { saw, .. } | Change::SetDoor { saw, .. } => {
+                let core = self.views.outlook(member, group).await?;
+                core.map(|mut core| {
+                    saw.unwrap_or_default().put_in(&mut core);
+                    Shown::Core(core.into())
+                })
             }
+            Change::LimitChannel { .. } => self
+                .views
+                .outlook(member, group)
+                .await?
+                .map(|it| Shown::Core(it.into())),
             // Whoever lifts a timeout knows of one, even if this server has yet to.
             Change::Timeout {
                 member: whose,

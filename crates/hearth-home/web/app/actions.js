@@ -271,7 +271,7 @@ async function whileSending(answer) {
  * @param {import("./presses.js").Press} press Nothing more is asked once another has taken its place.
  */
 async function agreesToAll(requests, yes, press) {
-  const agreed = new Set();
+  const agreed = /** @type {Set<string>} */ (new Set());
   let open = [...requests.flatMap(({ part }) => questionsOn(part)), ...(await weigh(requests))];
   while (open.length > 0) {
     for (const question of open) {
@@ -280,19 +280,27 @@ async function agreesToAll(requests, yes, press) {
     }
     open = (await weigh(requests)).filter((question) => !agreed.has(question));
   }
+  for (const { does, input } of requests) {
+    if (does.call === "resend") Object.assign(Object(input), { agreed: [...agreed] });
+  }
   return press.isLast;
 }
 
 /**
  * What the server has to ask about some requests. It takes them together, as two harmless changes
- * can open a group.
+ * can open a group. Each is given what the server saw, so that it does not pass for having seen what comes next.
  * @param {Request[]} all
  */
 async function weigh(all) {
   const requests = all.filter(({ does }) => "weigh" in does).map(({ input }) => input);
   if (requests.length === 0) return [];
   const answer = await whileSending(call("weigh", { requests }));
-  return /** @type {{ questions: string[] }} */ (answer).questions;
+  const { questions, saw } = /** @type {{ questions: string[], saw: unknown[] }} */ (answer);
+  for (const [at, request] of requests.entries()) {
+    const [fields] = Object.values(Object(request).change ?? {});
+    if (fields && saw[at]) fields.saw = saw[at];
+  }
+  return questions;
 }
 
 /**

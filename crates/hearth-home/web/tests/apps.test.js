@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import { test } from "node:test";
 import { filesHolding } from "./harness/dev.js";
 import { behindProxy } from "./harness/proxy.js";
-import { browser, dev, open } from "./harness/scene.js";
+import { browser, dev, open, signIn } from "./harness/scene.js";
 
 /**
  * @param {import("./harness/dev.js").Cli} home
@@ -80,4 +80,15 @@ test("another site's page reads a public group from its host, and not a private 
       status,
     );
   }
+});
+
+test("a token's revision of a person's post has the badge", async () => {
+  const { group } = await dev.a.run("group", "create", "Potters", "--public");
+  const { uri } = await dev.a.run("post", group, "general", "by hand");
+  const { token } = await dev.a.run("token", "create", "editor");
+  const change = { revise: { post: uri, text: "a program's words" } };
+  assert.ok((await call(dev.a, token, "write", { group, change })).ok);
+  const tab = await signIn(dev.b);
+  await tab.go(`group=${group}`);
+  await tab.post("a program's words").locator(".office.bot").waitFor();
 });

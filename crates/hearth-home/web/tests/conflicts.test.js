@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { awaitVerdicts } from "./harness/calls.js";
 import { eventually } from "./harness/dev.js";
 import { dev, together } from "./harness/scene.js";
 
@@ -162,3 +163,31 @@ test("a name, limits and a timeout replace another moderator's only after a ques
     );
   }
 });
+
+for (const way of ["saved", "sent again"]) {
+  test(`a change that comes between the questions and an edit that is ${way} is not seen`, async () => {
+    const { group, birch } = await withDeputy();
+    await dev.a.run("group", "door", group, "--approval", "true");
+    await dev.b.run("read", group);
+    if (way === "sent again") {
+      await dev.a.run("timeout", group, did, "1h");
+      await dev.b.writeAll(group, [{ set_door: { approval: false } }]);
+      await eventually("it is rejected", async () => (await rejectedIn(group)).length);
+      await dev.a.run("timeout", group, did, "0");
+    }
+    await awaitVerdicts(birch, async ({ method }) => {
+      if (method !== "weigh") return;
+      await dev.a.run("group", "set", group, "--public", "false");
+      await eventually("Birch's server has it", async () => {
+        return !(await dev.b.run("group", "show", group)).public;
+      });
+    });
+    await birch.go(`group=${group}&page=settings`);
+    if (way === "saved") await birch.page.getByLabel("Needs approval").uncheck();
+    await birch.press(way === "saved" ? "Save" : "Send again");
+    const isShut = async () => (await dev.a.run("group", "show", group)).approval;
+    const refusal = birch.page.locator("#toast.rejected");
+    await eventually("it is decided", async () => (await refusal.count()) || !(await isShut()));
+    assert.ok(await isShut());
+  });
+}

@@ -182,6 +182,7 @@ impl Group {
                     public,
                     open,
                     replaces: None,
+                    saw: None,
                 },
             ),
             Self::Door {
@@ -193,6 +194,7 @@ impl Group {
                 Change::SetDoor {
                     approval,
                     joins_per_minute,
+                    saw: None,
                 },
             ),
             Self::HandOver { group, member } => session.write(group, Change::HandOver { member }),

@@ -61,7 +61,12 @@ impl Command {
                 session.show(&outbox, |outbox| show_edits(&outbox.edits))
             }
             Self::Flush => session.flush(),
-            Self::Resend { edit, channel, yes } => session.resend(Resend { edit, channel, yes }),
+            Self::Resend { edit, channel, yes } => session.resend(Resend {
+                edit,
+                channel,
+                yes,
+                agreed: Vec::new(),
+            }),
             Self::Abandon { edit } => session.write(None, Change::Abandon { edit }),
         }
     }
@@ -165,7 +170,12 @@ impl Session {
             return self.show_outcome(edits.into());
         }
         let (edit, channel, yes) = (edits[0].id, None, false);
-        self.resend(Resend { edit, channel, yes })
+        self.resend(Resend {
+            edit,
+            channel,
+            yes,
+            agreed: Vec::new(),
+        })
     }
 
     fn resend(&self, request: Resend) -> Result<ExitCode> {

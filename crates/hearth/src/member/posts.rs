@@ -133,7 +133,14 @@ impl Command {
             Self::Revise { post, text } => {
                 let Target { uri: post, group } = post;
                 let text = or_input(text)?;
-                (group, Change::Revise { post, text })
+                (
+                    group,
+                    Change::Revise {
+                        post,
+                        text,
+                        bot: false,
+                    },
+                )
             }
             Self::Retract(Target { uri: post, group }) => (group, Change::Retract { post }),
             Self::React { post, emoji } => react(post, emoji, true),

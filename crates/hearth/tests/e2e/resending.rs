@@ -129,6 +129,7 @@ fn a_change_to_a_version_that_is_gone_is_refused() {
             public: Some(true),
             open: None,
             replaces,
+            saw: None,
         };
         let group = Some(group.clone());
         a.api().call(&Write { group, change })

@@ -235,7 +235,8 @@ fn again(edit: &OwnEdit) -> Markup {
         let call = Call::of(&Resend {
             edit: edit.state.id,
             channel: None,
-            yes: is_weighed,
+            yes: false,
+            agreed: Vec::new(),
         })
         .resends(&edit.action)
         .quiet();

@@ -80,7 +80,7 @@ fn retractions(listed: &[OwnEdit], count: usize, groups: &[GroupSummary]) -> Mar
         p { "A device that was revoked tried to retract " (counted(count, "post", "posts")) " of yours. If it was stolen, that may not have been you." }
         div {
             @for edit in listed {
-                @let one = Call::of(&Resend { edit: edit.state.id, channel: None, yes: false }).confirm(RETRACT);
+                @let one = Call::of(&Resend { edit: edit.state.id, channel: None, yes: false, agreed: Vec::new() }).confirm(RETRACT);
                 (unsent::target(edit, group_name(groups, edit.state.group), one.button("button small danger", "Retract")))
             }
         }

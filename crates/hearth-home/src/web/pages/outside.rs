@@ -105,6 +105,7 @@ fn ways_in(
             edit: join.id,
             channel: None,
             yes: false,
+            agreed: Vec::new(),
         })),
         _ if is_request => ask(Call::write(id, Change::RequestJoin {})),
         (None, _) => ("", join("Try to join")),

@@ -61,6 +61,7 @@ fn profile(group: &Group) -> Markup {
         public: None,
         open: None,
         replaces: group.core.profile_version.map(|it| it.id),
+        saw: None,
     };
     let fields = html! {
         (profile_fields("change/set_profile", Some(group.id), profile))
@@ -81,6 +82,7 @@ fn door(group: &Group) -> Markup {
     let change = Change::SetDoor {
         approval: None,
         joins_per_minute: Some(0),
+        saw: None,
     };
     let limit = html! { input type="number" name="change/set_door/joins_per_minute" min="0" max=(u16::MAX) required value=(door.joins_per_minute); };
     let fields = html! {

@@ -163,6 +163,7 @@ impl Cli {
             public: Some(false),
             open: None,
             replaces: None,
+            saw: None,
         };
         let group = Some(group.into());
         let edits = self

@@ -96,10 +96,17 @@ async fn revise(group: &Group<'_>, shown: &Shown) -> Result<Option<Content>, Err
         }
         (submit("Save"))
     };
-    let form = Call::write(group.id, Change::Revise { post, text })
-        .quiet()
-        .if_changed()
-        .form("stack", fields);
+    let form = Call::write(
+        group.id,
+        Change::Revise {
+            post,
+            text,
+            bot: false,
+        },
+    )
+    .quiet()
+    .if_changed()
+    .form("stack", fields);
     Ok(Some(("Revise your post".into(), form)))
 }
 
