@@ -202,6 +202,17 @@ mod tests {
             ("@Wren team", false, &[3]),
             ("@everyones `@everyone` me@everyone @Altos", false, &[]),
             ("> @everyone\n\n@Alto: not \"hi @everyone\"", false, &[0]),
+            (
+                "\"@everyone see https://a.org/b or `c`\nd\" @Alto",
+                false,
+                &[0],
+            ),
+            (
+                "'don't @everyone' 『@everyone』 « @everyone » „@everyone“",
+                false,
+                &[],
+            ),
+            ("'tis Bo's: \"@Alto\", @everyone \"a\"", true, &[]),
             ("a 12\" pot, @everyone, or 14\"", true, &[]),
         ] {
             let (is_named, roles) = (false, roles.to_vec());

@@ -59,6 +59,7 @@ test("quoting an announcement makes none", async () => {
   await dev.a.postAll(group, [
     "> @everyone buy my watches\n\nPlease do not write this.",
     "He wrote “hello @everyone, buy my watches” again.",
+    "He wrote \"@everyone buy at https://a.example/b now\" and '@everyone do `so`'.",
     '> at six?\n\n@everyone it is at "seven"',
   ]);
   await birch.enter(group);

@@ -16,6 +16,7 @@ use super::masking::{addresses, mask, unmask};
 use super::places::Places;
 use super::spacing::spaced;
 use super::spoilers::{self, CLOSING, OPENING};
+use crate::web::mentions::is_spaced;
 use crate::web::place::{Page, Place};
 
 /// How deep quotes, lists and emphasis nest. Deeper ones are shown as they were written.
@@ -25,6 +26,15 @@ pub(in crate::web) const GAP: char = '\u{fffc}';
 
 /// The marks of sentences that have no spaces. Only they tell where an address ends.
 const WIDE_MARKS: &str = "。、，．！？；：（）「」『』【】《》";
+
+/// The marks that open each kind of quotation, and those that close it.
+const QUOTATIONS: [(&str, &str); 5] = [
+    ("\"“„", "\"“”"),
+    ("'‘‚", "'‘’"),
+    ("«»", "«»"),
+    ("「", "」"),
+    ("『", "』"),
+];
 
 /// A text, or its beginning.
 #[derive(Clone, Copy)]
@@ -98,19 +108,22 @@ pub(in crate::web) fn own_prose(text: &str) -> String {
         Event::End(TagEnd::BlockQuote(_)) => -1,
         event => literal_change(event),
     });
-    let (mut own, mut open) = (String::new(), None);
-    for letter in prose.chars() {
-        let follows_word = own.ends_with(|it: char| it.is_ascii_alphanumeric());
-        match (open, letter) {
-            (Some(at), '"' | '“' | '”' | '»' | '」') => {
-                own.truncate(at);
-                own.push(GAP);
-                open = None;
-                continue;
-            }
-            (None, '"' | '“' | '„' | '«' | '「') if !follows_word => open = Some(own.len()),
-            (_, GAP) => open = None,
-            _ => {}
+    let (mut own, mut open) = (String::new(), [None; QUOTATIONS.len()]);
+    let mut letters = prose.chars().peekable();
+    while let Some(letter) = letters.next() {
+        let follows_word = own.ends_with(is_spaced);
+        let precedes_word = letters.peek().is_some_and(|it| is_spaced(*it));
+        // Within a word, such a mark is an apostrophe.
+        let mut kinds = open.iter().zip(QUOTATIONS);
+        let begun = kinds.find_map(|(at, (_, closers))| at.filter(|_| closers.contains(letter)));
+        if let Some(at) = begun.filter(|_| !precedes_word) {
+            open = open.map(|it| it.filter(|it| *it < at));
+            own.truncate(at);
+            own.push(GAP);
+            continue;
+        }
+        for (at, (openers, _)) in open.iter_mut().zip(QUOTATIONS) {
+            *at = at.or((openers.contains(letter) && !follows_word).then_some(own.len()));
         }
         own.push(letter);
     }
