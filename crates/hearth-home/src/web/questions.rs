@@ -52,7 +52,7 @@ impl App {
                 None => (self.views.current_outlook(member, group, CONFIRM_PATIENCE)).await?,
             };
             let (mut seen, (changes, slots)): (_, (Vec<_>, Vec<_>)) =
-                (Access::of(&core), changes.into_iter().unzip());
+                (Access::held_in(&core), changes.into_iter().unzip());
             questions.extend(Access::question_on_all(&changes, &core));
             // Each is made after those before it.
             for (change, saw) in changes.iter().zip(slots) {

@@ -7,7 +7,7 @@ use crate::api::{Access, Change};
 
 impl Access {
     /// All three as a group has them.
-    pub(crate) fn of(core: &Core) -> Self {
+    pub(crate) fn held_in(core: &Core) -> Self {
         Self {
             public: Some(core.profile.public),
             open: Some(core.profile.open),
