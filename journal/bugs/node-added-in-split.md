@@ -10,6 +10,8 @@
 - **Tests.** `newcomers_help_no_revocation_past_a_majority_that_may_be_going_on_without_them` replaces the test of the refusal. It lets two nodes join, and checks the revocation itself.
   The others are `without_a_zone_that_has_the_older_half_a_revocation_is_saved_and_a_node_joins`, `a_newcomer_counts_towards_a_revocation_once_the_others_have_heard_of_it`, and the catalog's `newcomers_are_introduced_in_turn_once_half_of_the_older_nodes_have_heard_of_them`.
   No test shows the rule about a peer's word.
+- **A gap in that rule,** found by another tester. It compared only the highest number. So when the second of two newcomers crossed the split alone, the far side counted without the first, and served the revoked device for 2 to 4 s.
+  A node must now know every number up to the newest: `the_newest_node_does_not_stand_for_those_that_joined_before_it`.
 - **Cost.** The catalog has one more field, and a node's answer to another has two more bytes.
 - **Removals need no such record,** by this argument. A node is removed only once every shard that is not given up has a leader in reach, and the voters that its placement names. No shard then has a majority across the split.
 - **Left.** A shard that the operator has given up may in fact be running across a split, on nodes that are then removed. Nothing can tell those from dead ones.

@@ -10,7 +10,8 @@
 //!
 //! Across a split, that whole majority may lack something. So a node also needs the word of the *main side*: a
 //! majority of the catalog's voters, or else of all nodes. A revocation is acknowledged only once each
-//! such set has a node that knows.
+//! such set has a node that knows. The catalog's voters may have been replaced on the other side, so one counts only if it
+//! names the same voters as this node.
 //!
 //! That node may since have lost its disk, or gone back to an old one. So a node that may have forgotten has no word
 //! of its own, for others or for itself, until the catalog has taken it back or enough others have told it.
@@ -28,6 +29,8 @@ pub(super) const LEASE_MS: u64 = 3_000;
 #[derive(Default)]
 pub(super) struct Words {
     peers: HashMap<NodeId, u64>,
+    /// The same, of the answers that named the catalog's voters as this node knew them.
+    keepers: HashMap<NodeId, u64>,
     /// The word of a majority, as another replica passed it on.
     passed_on: HashMap<ShardId, u64>,
     /// The voters of each shard that has a replica here.
@@ -79,7 +82,22 @@ impl Words {
         self.take_passed_on(asked_ms, remainders);
     }
 
-    /// The same for a peer that has no word of its own.
+    /// That answer named the voters of the catalog as `theirs`, and this node's catalog places it on `placed`.
+    pub(super) fn take_keepers(
+        &mut self,
+        peer: NodeId,
+        asked_ms: u64,
+        theirs: &[NodeId],
+        placed: &[NodeId],
+    ) {
+        let own = self.voters_of(ShardId::CATALOG, placed);
+        if own.len() == theirs.len() && own.iter().all(|it| theirs.contains(it)) {
+            let until_ms = self.keepers.entry(peer).or_default();
+            *until_ms = (asked_ms + LEASE_MS).max(*until_ms);
+        }
+    }
+
+    /// As [`Self::take`], for a peer that has no word of its own.
     pub(super) fn take_passed_on(&mut self, asked_ms: u64, remainders: &Remainders) {
         for &(shard, left_ms) in remainders {
             let until_ms = self.passed_on.entry(shard).or_default();
@@ -89,15 +107,23 @@ impl Words {
 
     /// Requests of `shard` that came before this time may be served by `me`.
     pub(super) fn until_ms(&self, me: NodeId, shard: ShardId, placed: &[NodeId]) -> u64 {
-        let own_ms = self.of_majority_ms(me, self.voters_of(shard, placed));
+        let words = match shard {
+            ShardId::CATALOG => &self.keepers,
+            _ => &self.peers,
+        };
+        let own_ms = self.majority_ms(words, me, self.voters_of(shard, placed));
         own_ms.max(self.passed_on.get(&shard).copied().unwrap_or(0))
     }
 
     /// Until when `me` has the word of a majority of `voters` at first hand.
     pub(super) fn of_majority_ms(&self, me: NodeId, voters: &[NodeId]) -> u64 {
+        self.majority_ms(&self.peers, me, voters)
+    }
+
+    fn majority_ms(&self, words: &HashMap<NodeId, u64>, me: NodeId, voters: &[NodeId]) -> u64 {
         let word = |node: &NodeId| match *node == me && self.remembers() {
             true => u64::MAX,
-            false => self.peers.get(node).copied().unwrap_or(0),
+            false => words.get(node).copied().unwrap_or(0),
         };
         let words = voters.iter().map(word);
         let is_majority = |ms: &u64| 2 * words.clone().filter(|it| it >= ms).count() > voters.len();
@@ -138,6 +164,17 @@ mod tests {
         assert_eq!(words.until_ms(me, SHARD, &[]), 0);
         words.take(NodeId(3), 500, &Vec::new());
         assert_eq!(words.until_ms(me, SHARD, &[]), 500 + LEASE_MS);
+    }
+
+    #[test]
+    fn a_keeper_of_the_catalog_who_knows_of_other_voters_makes_no_majority_of_the_old_ones() {
+        let (me, peer, mut words) = (NodeId(1), NodeId(2), replica());
+        words.take_voters(ShardId::CATALOG, [1, 2, 3].map(NodeId).into());
+        for (theirs, until_ms) in [([4, 2, 3], 0), ([3, 2, 1], 900 + LEASE_MS)] {
+            words.take(peer, 900, &Vec::new());
+            words.take_keepers(peer, 900, &theirs.map(NodeId), &[]);
+            assert_eq!(words.until_ms(me, ShardId::CATALOG, &[]), until_ms);
+        }
     }
 
     #[test]

@@ -124,6 +124,8 @@ struct Part {
     may_have_forgotten: bool,
     /// The newest node in the sender's catalog.
     newest: NodeId,
+    /// The catalog's voters, as the sender knows them.
+    keepers: Vec<NodeId>,
 }
 
 impl Message for Part {
@@ -138,6 +140,11 @@ async fn holds_within(wait: Duration, holds: impl Fn() -> bool) -> bool {
         }
     };
     holds() || Box::pin(timeout(wait, learn)).await.is_ok()
+}
+
+/// Whether every node is known that has joined after the `last` of this node's catalog, up to the `newest`.
+fn knows_newcomers(last: NodeId, newest: NodeId, is_known: impl Fn(NodeId) -> bool) -> bool {
+    (last.0..newest.0).all(|before| is_known(NodeId(before + 1)))
 }
 
 impl Node {
@@ -318,7 +325,8 @@ impl Node {
         let until_ms = (self.revocations.hearing.words.read()).of_majority_ms(self.id(), &all);
         // A revocation is counted without a newcomer only until half have heard of it, and one of them may have answered.
         let newest = NodeId(self.revocations.hearing.newest.load(Relaxed));
-        let knows_all = all.last() >= Some(&newest) || self.is_removed(newest);
+        let is_known = |it| all.contains(&it) || self.is_removed(it);
+        let knows_all = knows_newcomers(self.catalog().last_node(), newest, is_known);
         knows_all && came_ms < until_ms || self.has_all(ShardId::CATALOG, came_ms)
     }
 
@@ -365,6 +373,7 @@ impl Node {
             left,
             may_have_forgotten: !remembers,
             newest: catalog.nodes().keys().last().copied().unwrap_or(NodeId(0)),
+            keepers: self.voters_of(ShardId::CATALOG),
         };
         self.peers.send(from, &answer).ok();
     }
@@ -408,10 +417,14 @@ impl Node {
     fn take_word(&self, from: NodeId, heard: &mut Heard, part: &Part) {
         if part.asked.ms <= now_ms() {
             heard.told = part.asked.spell.max(heard.told);
+            let placed = self.replicas(ShardId::CATALOG);
             let mut words = self.revocations.hearing.words.write();
             match part.may_have_forgotten {
                 true => words.take_passed_on(part.asked.ms, &part.left),
-                false => words.take(from, part.asked.ms, &part.left),
+                false => {
+                    words.take(from, part.asked.ms, &part.left);
+                    words.take_keepers(from, part.asked.ms, &part.keepers, &placed);
+                }
             }
         }
     }
@@ -448,4 +461,10 @@ async fn keep_storing(node: Arc<Node>) {
         sleep(Duration::from_millis(TICK_MS)).await;
         node.store_revoked().await;
     }
+}
+
+#[test]
+fn the_newest_node_does_not_stand_for_those_that_joined_before_it() {
+    let knows = |all: &[u16]| knows_newcomers(NodeId(4), NodeId(6), |it| all.contains(&it.0));
+    assert_eq!([&[5][..], &[6], &[5, 6]].map(knows), [false, false, true]);
 }
