@@ -17,7 +17,7 @@ The [known issues](../known-issues/README.md) have the finds that are open. No t
 
 - After one failed taking of a role, another device's first private post was rejected though its outbox listed the failure. It was seen twice.
 - A lost removal of `hide` withheld a public group's returning posts, and the owner's repeat stayed pending.
-- Two minutes after 2,500 accounts were restored, 1,354 were still catching up. A backup taken then gave no warning, and restoring it with the groups left 46 posts blank.
+- Two minutes after 2,500 accounts were restored, 1,354 were still catching up. A backup taken then gave no warning, and restoring it with the groups left 46 posts blank. [That is fixed](bugs/backup-while-catching-up.md).
 - With syncs of 300 ms and `--lagging-log-mib=1`, a node kept fetching snapshots and was not ready in 90 s.
 - In a run on an overloaded machine, the judge had five complaints of its rule C35 and one of R16. They were neither repeated nor explained.
 - `browser::private` failed once under heavy load, and its output was lost.

@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::disasters::{restore, restoring, start_restored};
+use crate::following::{Backup, until_caught_up};
 use crate::harness::{Cli, Dev, Fields, NODES, Ran, eventually};
 
 fn back_up(dev: &Dev) {
@@ -549,8 +550,16 @@ fn a_restore_asks_about_a_node_that_may_have_joined_since_the_backup() {
 fn a_restored_cluster_keeps_its_policy_unless_it_is_given_another() {
     for (words, replicas) in [(&[][..], 5), (&["--replicas=3"], 3)] {
         let mut dev = Dev::start();
+        // The first backup is a folder, which was whole before the change.
+        let follower = (words.is_empty()).then(|| Backup::of_nodes(&dev, ".", &["node-1"]));
+        follower
+            .iter()
+            .for_each(|_| until_caught_up(&dev, "node-1"));
         dev.order("node-1", &["policy", "--replicas=5", "--replace-after=7m"]);
-        back_up(&dev);
+        match follower {
+            Some(_running) => until_caught_up(&dev, "node-1"),
+            None => back_up(&dev),
+        }
         NODES.iter().for_each(|node| dev.kill(node));
         restore_with(&dev, words).unwrap();
         start_all_restored(&mut dev);
