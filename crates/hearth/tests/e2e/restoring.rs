@@ -1,6 +1,7 @@
 //! An operator's slips and rehearsals around a restore.
 
 use std::fs;
+use std::io::Read;
 use std::process::Command;
 
 use hearth_core::GroupId;
@@ -529,9 +530,20 @@ fn a_restore_is_refused_beside_an_old_node_that_is_frozen_or_does_not_say_whose_
     // Nodes up to 0.3.0 hang up on the question.
     dev.kill("node-3");
     let older = std::net::TcpListener::bind(second).unwrap();
-    std::thread::spawn(move || older.incoming().for_each(drop));
+    let hang_up = |mut caller: std::net::TcpStream| caller.read_exact(&mut [0; 10]);
+    std::thread::spawn(move || {
+        for caller in older.incoming().flatten() {
+            std::thread::spawn(move || hang_up(caller));
+        }
+    });
+    // A proxy whose node is dead hangs up unasked.
+    let proxy = std::net::TcpListener::bind(third).unwrap();
+    std::thread::spawn(move || proxy.incoming().for_each(drop));
     let refusal = restore_with(&dev, &[]).unwrap_err();
-    assert!(refusal.contains(&second.to_string()), "{refusal}");
+    assert!(
+        refusal.contains(&format!("at {second}, which")),
+        "{refusal}"
+    );
     restore_with(&dev, &["--old-nodes-stopped"]).unwrap();
 }
 

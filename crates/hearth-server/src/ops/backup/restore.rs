@@ -210,7 +210,7 @@ pub(crate) fn restore(
         orders.merge([Given::on_lost_proofs(in_use, true)]);
         survivors::ensure_none(host, &old.sites, purpose.old_nodes_stopped)?;
         if !purpose.old_nodes_stopped {
-            survivors::ensure_none_joined(&old_authority, old.last_node)?;
+            survivors::ensure_none_joined(&old_authority, old.last_node, &orders)?;
         }
     }
     for (holder, node) in holders.clone().zip(nodes_from(NodeId(1))) {
