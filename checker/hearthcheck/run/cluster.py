@@ -151,6 +151,7 @@ class Cluster:
         self._network, self._claim = claim_network()
         self._numbers = count(1)
         self._unused_numbers: list[int] = []
+        self._has_made_token = False
         self._relay_ports = free_ports(f"{self._network}.254", 2)
         folder.mkdir()
 
@@ -190,7 +191,9 @@ class Cluster:
         for number, node in enumerate(self.nodes, 1):
             node.number, node.folder = number, self.folder / f"node-{number}"
             node.process.command = self._command(node.folder)
-        await self._write_and_start("restore", str(backup), host_key)
+        # A token may be for a node that the backup lacks, and the command cannot see that one.
+        answers = ["--old-nodes-stopped"] if self._has_made_token else []
+        await self._write_and_start("restore", str(backup), host_key, *answers)
 
     async def recover(self) -> str:
         """Begins a new epoch from the disks that are left, whatever they lack."""
@@ -227,6 +230,7 @@ class Cluster:
 
     async def add_node(self, zone: str | None) -> Node:
         node = self._plan_node(zone)
+        self._has_made_token = True
         token = await self.operate("token", f"--authority={self.folder}/authority")
         await self.run(
             "cluster",
@@ -241,6 +245,7 @@ class Cluster:
 
     def note_unused_token(self) -> None:
         """It has taken a node's number, which `recover` will ask about."""
+        self._has_made_token = True
         self._unused_numbers.append(next(self._numbers))
 
     async def remove_node(self, node: Node) -> None:
