@@ -96,7 +96,7 @@ impl Link {
             && !group.is_channel()
             && !self.returns.is_busy((group, member))
         {
-            self.returns.hurry((group, member));
+            self.returns.joined.push((group, member));
         }
     }
 

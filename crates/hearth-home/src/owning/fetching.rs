@@ -63,11 +63,15 @@ impl Owning {
             self.views.visit(member, group, CONFIRM_PATIENCE).await.ok();
         }
         // After a loss, a private group gives them only to a device that it trusts.
-        let (around, epoch) = {
-            let link = self.link.lock();
-            (link.group_around(group), link.host.epoch)
+        let (around, epoch, is_public) = {
+            let mut link = self.link.lock();
+            let core = link.client().view(group).and_then(|it| it.core());
+            let is_public = core.is_some_and(|it| it.is_public());
+            (link.group_around(group), link.host.epoch, is_public)
         };
-        (self.writes.returner.send_vouch((around, owner), epoch)).await?;
+        if !is_public {
+            (self.writes.returner.send_vouch((around, owner), epoch)).await?;
+        }
         let current = list
             .posts
             .iter()
