@@ -12,4 +12,4 @@
 | `dev-copied-folder` | A copy of a `hearth dev` folder did not start. | Nobody said that it was moved. | `dev` does, since its members are copied with it. | `a_second_run_goes_on_from_copies_of_the_nodes_folders` |
 
 **Left.** Images from before both a
-recovery and a new signing key, put back with their credentials, stop only the groups whose frames are shown.
+recovery and a new signing key, put back with their credentials, stopped only the groups whose frames were shown, until [a later fix](later-key-stops-one-group.md).

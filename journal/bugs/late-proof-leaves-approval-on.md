@@ -14,4 +14,8 @@
 
 **Cost.** None.
 
-**Left.** An entry has one effect. So approval stays on if the same entry has to change the profile.
+**Left.** An entry has one effect. So approval stays on if the same entry has to change the profile. That fails closed, and the owner can end it again.
+`approval_ends_though_the_proof_that_allows_it_changes_the_profile` shows it, and is expected to fail.
+
+A sequel seemed to be the cure. But every released reader takes a `door` entry of the host's for a reset of the time, and leaves approval as it is, so their cores would differ from the host's.
+To make the profile the sequel would give it an id that its author's next change does not name, and would list a closing that nobody can bring back. So this needs a new version of the clients' protocol.

@@ -17,4 +17,4 @@
 - **Not chosen.** Holding everybody's writes to the group while a proof is checked. Any reader that is ahead of a follower could then hold up a group, and edits that
   pass meanwhile are no worse than those that came a moment sooner.
 - **Left.** A root that needs over 65,536 entries was not compared, until [a later fix](old-fork-goes-unnoticed.md). A relay passes a proof on after up to 50 ms, so a backlog through it
-  can pass first, and is then caught as differing.
+  could pass first. Relays now send it ahead of that client's runs, which `a_backlog_cannot_pass_the_proof_that_went_before_it_through_relays` tests.

@@ -416,6 +416,10 @@ impl Client {
                 let group = signed.unverified()?.group;
                 self.with_follower(group, |it, session| it.checkpoint(session, &signed));
             }
+            ServerMessage::Judged(signed) => {
+                let group = signed.unverified()?.group;
+                self.with_follower(group, |it, session| it.judged(session, &signed));
+            }
             ServerMessage::Head(head) => {
                 self.with_follower(head.group, |it, session| it.head(session, head));
             }

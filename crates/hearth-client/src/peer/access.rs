@@ -11,8 +11,8 @@
 use foldhash::HashMap;
 use futures_util::future::join_all;
 use hearth_core::page::{Core, PAGE_ROWS};
-use hearth_core::wire::ProblemCode;
 use hearth_core::wire::call::GetMembers;
+use hearth_core::wire::{Awaits, ProblemCode};
 use hearth_core::{Did, GroupId, Page, PageKey, Seq, Standing};
 
 use super::{Failure, Line, Peer, Session, Site};
@@ -49,6 +49,10 @@ pub(super) struct Access<'a, S> {
     pub(super) shared: Vec<GroupId>,
     /// What the host said, and when that was asked.
     words: HashMap<GroupId, (Clearance, u64)>,
+    /// The groups that the host said want the root key's word for the peer's device. It is told nothing of them but the epoch.
+    pub(super) unvouched: Vec<GroupId>,
+    /// Those for which it has given that word.
+    pub(super) vouched: Vec<GroupId>,
     /// Whether the host failed to answer, so that it is not waited for again.
     pub(super) cut_off: bool,
 }
@@ -61,7 +65,7 @@ impl<L: Line> Session<L> {
         peer: Peer,
         chosen: bool,
     ) -> Result<(), Failure> {
-        let (named, shared, words) = Default::default();
+        let (named, shared, words, unvouched, vouched) = Default::default();
         let mut access = Access {
             site,
             peer,
@@ -69,6 +73,8 @@ impl<L: Line> Session<L> {
             named,
             shared,
             words,
+            unvouched,
+            vouched,
             cut_off: false,
         };
         if self.dialled {
@@ -114,6 +120,7 @@ impl<S: Site> Access<'_, S> {
             // Frames prove themselves, so a public group's are worth asking anyone for.
             if self.last_known(group) != Clearance::Outsider
                 || heard.is_none() && self.is_public(group)
+                || heard.is_some() && self.unvouched.contains(&group)
             {
                 self.named.push(group);
             }
@@ -230,7 +237,12 @@ impl<S: Site> Access<'_, S> {
                     }
                     _ => Clearance::Outsider,
                 },
-                Err(problem) if problem.error != ProblemCode::Unavailable => Clearance::Outsider,
+                Err(problem) if problem.error != ProblemCode::Unavailable => {
+                    let is_unvouched =
+                        problem.awaits == Some(Awaits::Vouch) && !self.unvouched.contains(&group);
+                    self.unvouched.extend(is_unvouched.then_some(group));
+                    Clearance::Outsider
+                }
                 _ => {
                     self.cut_off = true;
                     continue;

@@ -73,8 +73,12 @@ impl<L: Line> Session<L> {
                     public,
                     marks,
                     epoch,
+                    vouch,
                     ..
                 } => {
+                    if let Some(run) = vouch {
+                        access.carry_vouch(group, run)?;
+                    }
                     // After a loss its view may never catch up with this one, so the edits go, bare.
                     let is_ahead = epoch
                         > access

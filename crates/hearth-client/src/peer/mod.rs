@@ -30,7 +30,7 @@ use std::io;
 
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Device, Did, EditId, GroupId, Hash, Invalid, Receipt};
+use hearth_core::{Blob, Device, Did, EditId, GroupId, Hash, Invalid, Receipt};
 
 pub use self::access::warm_members;
 pub use self::card::{Card, Endpoint, is_foreign, is_global};
@@ -127,6 +127,14 @@ pub trait Site: Sync {
         _: GroupId,
     ) -> impl Future<Output = io::Result<(Vec<EditId>, Vec<EditId>)>> + Send {
         async { Ok(Default::default()) }
+    }
+    /// A run for a group with the root key's word for this device as of `epoch`, if there is one.
+    fn vouch(
+        &self,
+        _: GroupId,
+        _epoch: u32,
+    ) -> impl Future<Output = io::Result<Option<Blob>>> + Send {
+        async { Ok(None) }
     }
     /// Takes the receipts of those closings that are saved.
     fn confirm_closings(&self, _: &[&Receipt]) {}

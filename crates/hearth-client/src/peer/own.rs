@@ -89,6 +89,7 @@ impl<L: Line> Session<L> {
             let (mut ids, bare) = (&ids[..], alike[0].1);
             while !ids.is_empty() {
                 let question = |ids| Question::Items {
+                    vouch: None,
                     group: None,
                     ids,
                     bare,

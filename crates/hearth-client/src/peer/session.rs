@@ -84,6 +84,9 @@ pub(super) enum Question {
         /// The newest epoch that it knows of.
         #[serde(default)]
         epoch: Option<u32>,
+        /// A run with its root key's word for its device, for the giver to take to the host.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        vouch: Option<Blob>,
     },
     /// For the host's receipts.
     Verdicts { group: GroupId, ids: Vec<EditId> },

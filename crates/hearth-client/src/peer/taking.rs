@@ -176,6 +176,7 @@ impl<L: Line> Session<L> {
                 public,
                 marks: true,
                 epoch: site.with(|client, _| client.known_epoch()),
+                vouch: None,
             };
             let (mut edits, epoch) = self.fetch(&mut ids, question).await?;
             edits.retain(|edit| access.takes(group, edit));

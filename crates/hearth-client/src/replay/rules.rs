@@ -29,6 +29,8 @@ pub(super) struct Rules {
     resetting: VecDeque<Entry>,
     /// The limits of these channels, or for `None` the door, may bear the trace of a rejected edit.
     blurred: Vec<Option<EditId>>,
+    /// Whether a command has had the chance to make sequels.
+    has_sequels: bool,
 }
 
 impl Rules {
@@ -48,6 +50,7 @@ impl Rules {
             last: None,
             resetting: VecDeque::new(),
             blurred: Vec::new(),
+            has_sequels: false,
         })
     }
 
@@ -77,6 +80,7 @@ impl Rules {
             if (self.last.as_ref()).is_some_and(|last| entry.time_ms < last.time_ms) {
                 return Err(Failure::at(entry.seq, "it is older than the one before it"));
             }
+            self.has_sequels |= self.upgrades.rules_at(entry.seq) >= sequel::SINCE_RULES;
             let Some(edit) = edit else {
                 match entry.seal_step() {
                     Some(_) => self.take_seal_step(entry)?,
@@ -117,11 +121,14 @@ impl Rules {
 
     /// Checks that no sequel is owed, where one of the host's commands is known to have ended.
     pub(super) fn end_command(&mut self) -> Result<(), Failure> {
-        let why = "the host has left out what a returning edit calls for";
-        match sequel::is_left_out(self) {
-            Ok(true) => Err(Failure::at(self.head() + 1, why)),
-            Ok(false) => Ok(()),
-        }
+        let why = if sequel::is_left_out(self) == Ok(true) {
+            "the host has left out what a returning edit calls for"
+        } else if self.has_sequels && sequel::spares_an_invite(self) == Ok(true) {
+            "the host has left out the end of an invite from before a loss"
+        } else {
+            return Ok(());
+        };
+        Err(Failure::at(self.head() + 1, why))
     }
 
     /// Whether this is an entry by which a private channel follows its group. Only that group's log could bear it out.

@@ -1,11 +1,11 @@
 //! A proof from before a connection outlasts a relay that dies or lies before the host has judged it.
 
 use hearth_client::{Following, Start, Unattended, View};
-use hearth_core::Signature;
 use hearth_core::log::seen::Seen;
-use hearth_core::wire::{Approach, ClientMessage, Identity, ServerMessage};
+use hearth_core::wire::{Approach, ClientMessage, Identity, Judged, ServerMessage};
+use hearth_core::{Hash, SecretKey, Signature, Signed};
 
-use crate::host::device;
+use crate::host::{device, key};
 use crate::world::{Health, World, config};
 
 /// Long enough for a server to be shown all, and to have its time.
@@ -33,9 +33,10 @@ fn with_identities(world: &mut World, are_relays: bool) {
 }
 
 fn shown(world: &World) -> impl Iterator<Item = &Seen> {
-    world.sent.iter().filter_map(|it| match it {
-        ClientMessage::Seen(seen) => Some(seen),
-        _ => None,
+    world.sent.iter().flat_map(|it| match it {
+        ClientMessage::Seen(seen) => std::slice::from_ref(seen),
+        ClientMessage::Judge(question) => &question.proofs,
+        _ => &[],
     })
 }
 
@@ -78,19 +79,29 @@ fn a_proof_outlasts_any_number_of_servers_that_die_soon_after_they_were_shown_it
             assert_ne!(move_on(&mut world, 0).first(), Some(&proof));
         }
         assert!(move_on(&mut world, STAY_MS).contains(&proof));
-        // That node has had its time.
+        // That node has given its receipt.
         assert_eq!(move_on(&mut world, STAY_MS).len(), 1);
     }
 }
 
 #[test]
-fn a_proof_goes_to_two_relays_that_last_and_to_no_third() {
+fn a_proof_goes_to_two_relays_for_nothing_and_is_dropped_on_the_third_ones_receipt() {
+    let asks = |world: &World| (world.sent.iter()).any(|it| matches!(it, ClientMessage::Judge(_)));
     for unattended in [Unattended::default(), Unattended::Busy] {
         let mut world = following(unattended, true);
         let proof = move_on(&mut world, STAY_MS).remove(0);
-        assert!(move_on(&mut world, STAY_MS).contains(&proof));
+        assert!(!asks(&world));
+        assert!(move_on(&mut world, STAY_MS).contains(&proof) && !asks(&world));
+        assert!(move_on(&mut world, STAY_MS).contains(&proof) && asks(&world));
         assert!(!move_on(&mut world, STAY_MS).contains(&proof));
     }
+}
+
+#[test]
+fn a_proof_outlasts_a_node_that_had_long_to_judge_it() {
+    let mut world = following(Unattended::default(), false);
+    let proof = move_on(&mut world, STAY_MS).remove(0);
+    assert!(move_on(&mut world, STAY_MS).contains(&proof));
 }
 
 #[test]
@@ -110,19 +121,16 @@ fn a_proof_that_one_relay_has_had_outlasts_a_restart() {
     assert_eq!(shown(&world).filter(|it| **it == proof).count(), 1);
 }
 
-/// Whether a node is shown a proof after so many connections to one relay, which never passes it on.
-fn reaches_a_node_after(connections: usize) -> bool {
+/// Whether a node is shown a proof after eight connections to relays that pass none on, and `lie` about the receipts.
+fn reaches_a_node(lie: fn(&mut Signed<Judged>, SecretKey) -> bool) -> bool {
     let mut world = following(Unattended::default(), true);
     let mut greet = std::mem::replace(&mut world.meddler, Box::new(|_| true));
-    world.meddler = Box::new(move |message| {
-        // Every address leads to the same relay, since its key is made from this.
-        if let ServerMessage::Hello(hello) = message {
-            hello.challenge = vec![0].into();
-        }
-        greet(message)
+    world.meddler = Box::new(move |message| match message {
+        ServerMessage::Judged(receipt) => lie(receipt, key("host")),
+        _ => greet(message),
     });
     let proof = move_on(&mut world, STAY_MS).remove(0);
-    for _ in 1..connections {
+    for _ in 1..8 {
         move_on(&mut world, STAY_MS);
     }
     with_identities(&mut world, false);
@@ -130,12 +138,23 @@ fn reaches_a_node_after(connections: usize) -> bool {
 }
 
 #[test]
-fn a_proof_outlasts_three_connections_to_a_relay_that_lies() {
-    assert!(reaches_a_node_after(3));
+fn a_proof_outlasts_any_number_of_relays_that_give_no_receipt() {
+    assert!(reaches_a_node(|_, _| false));
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn a_proof_outlasts_four_connections_to_a_relay_that_lies() {
-    assert!(reaches_a_node_after(4), "known issue");
+fn or_that_forge_one() {
+    assert!(reaches_a_node(|receipt, _| {
+        *receipt = Signed::new(&receipt.unverified().unwrap(), &key("relay"));
+        true
+    }));
+}
+
+#[test]
+fn or_that_show_the_receipt_for_another_question() {
+    assert!(reaches_a_node(|receipt, host| {
+        let (old, question) = (receipt.unverified().unwrap(), Hash([0; 32]));
+        *receipt = Signed::new(&Judged { question, ..old }, &host);
+        true
+    }));
 }

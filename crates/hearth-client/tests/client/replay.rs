@@ -373,3 +373,39 @@ fn an_audit_finds_that_a_host_has_not_retracted_a_post_whose_retraction_was_back
         assert!(found.contains(expected), "{found}");
     }
 }
+
+#[test]
+fn an_audit_finds_that_a_host_has_left_an_invite_standing_after_a_loss() {
+    for (is_honest, expected) in [
+        (true, "sound to 8"),
+        (false, "entry 8: the host has left out"),
+    ] {
+        let mut host = Host::new();
+        let invite = Action::CreateInvite {
+            key: key("invite").public(),
+            uses: 1,
+            expires: limits::TIME_MAX,
+            lasts: None,
+        };
+        host.write("owner", invite);
+        let (epoch, time_ms) = (2, host.ledger.entries[5].time_ms);
+        let step = page::SealStep::Waits {
+            epoch,
+            after: host.head(),
+            awaited: Vec::new(),
+            more: true,
+            missing: Vec::new(),
+        };
+        host.epoch = epoch;
+        let Ok(entry) = rules::seal::entry_for(&mut host.ledger, step, time_ms);
+        let Ok(()) = rules::reset::enter(&mut host.ledger, entry);
+        if is_honest {
+            let Ok(due) = rules::sequel::next(&mut host.ledger, host.rules, time_ms);
+            let Ok(()) = rules::reset::enter(&mut host.ledger, due.unwrap());
+        }
+        let (entries, last) = (host.ledger.entries.len(), host.evidence[5].clone());
+        host.evidence.resize(entries, last);
+        let found = finding(&mut serve(&mut host, |_| {}), Depth::Audit);
+        assert!(found.contains(expected), "{found}");
+    }
+}

@@ -564,6 +564,16 @@ impl World {
                     token: request.token,
                     reply: host.reply(&request.call),
                 })),
+                ClientMessage::Judge(question) => {
+                    let receipt = hearth_core::wire::Judged {
+                        v: hearth_core::FORMAT_VERSION,
+                        group: question.group,
+                        epoch: host.epoch,
+                        question: question.hash(),
+                    };
+                    let signed = hearth_core::Signed::new(&receipt, &host.key);
+                    said.push(ServerMessage::Judged(signed.into()));
+                }
                 ClientMessage::Ping(beat) => {
                     said.push(ServerMessage::Pong(beat.clone()));
                     said.extend((health == Health::CutOff).then_some(ServerMessage::CutOff(beat)));

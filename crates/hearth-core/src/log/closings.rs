@@ -6,7 +6,7 @@ use crate::{Action, Did, EditId, Effect, Entry, GroupId, PublicKey, Signable, St
 
 /// What a closing shuts: its kind and its subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "camelCase")]
+#[serde(from = "Written", into = "Written")]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Closes {
     /// Someone left, or was removed or banned.
@@ -23,6 +23,58 @@ pub enum Closes {
     Holding { did: Did, role: EditId },
     /// A role lost the permission to hide posts, and so to read reports. Only their log lists this.
     Hiding { role: EditId },
+}
+
+/// How a [`Closes`] is encoded. A seal is part of its group's core, which every reader must decode and hash, and version 1
+/// of the protocol has only these kinds. So a private log's closing is written as the revocation of a key that is made of the
+/// role's id and a mark.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum Written {
+    Standing { did: Did, to: Standing },
+    Profile { open: bool },
+    Door {},
+    Invite { invite: EditId },
+    Key { did: Did, key: PublicKey },
+}
+
+const HOLDING_MARK: [u8; 4] = *b"role";
+const HIDING_MARK: [u8; 4] = *b"hide";
+
+/// Whose key a [`Closes::Hiding`] is written as.
+fn nobody() -> Did {
+    Did::of(&PublicKey([0; 32]))
+}
+
+impl From<Closes> for Written {
+    fn from(closes: Closes) -> Self {
+        let marked = |did, role: EditId, mark: [u8; 4]| {
+            let mut key = PublicKey([0; 32]);
+            (key.0.iter_mut().zip(role.0.into_iter().chain(mark))).for_each(|(to, it)| *to = it);
+            Self::Key { did, key }
+        };
+        match closes {
+            Closes::Standing { did, to } => Self::Standing { did, to },
+            Closes::Profile { open } => Self::Profile { open },
+            Closes::Door {} => Self::Door {},
+            Closes::Invite { invite } => Self::Invite { invite },
+            Closes::Key { did, key } => Self::Key { did, key },
+            Closes::Holding { did, role } => marked(did, role, HOLDING_MARK),
+            Closes::Hiding { role } => marked(nobody(), role, HIDING_MARK),
+        }
+    }
+}
+
+impl From<Written> for Closes {
+    fn from(written: Written) -> Self {
+        match written {
+            Written::Standing { did, to } => Self::Standing { did, to },
+            Written::Profile { open } => Self::Profile { open },
+            Written::Door {} => Self::Door {},
+            Written::Invite { invite } => Self::Invite { invite },
+            Written::Key { did, key } => Self::of_key(did, key),
+        }
+    }
 }
 
 /// A closing, by its edit.
@@ -57,6 +109,20 @@ impl Signable for Closings {
 }
 
 impl Closes {
+    /// What the revocation of `key` shuts. One that bears a [mark](Written) is the same here as it is once decoded.
+    fn of_key(did: Did, key: PublicKey) -> Self {
+        match key.0.split_first_chunk() {
+            Some((&id, mark)) if mark == HOLDING_MARK => Self::Holding {
+                did,
+                role: EditId(id),
+            },
+            Some((&id, mark)) if mark == HIDING_MARK && did == nobody() => {
+                Self::Hiding { role: EditId(id) }
+            }
+            _ => Self::Key { did, key },
+        }
+    }
+
     /// Whether the two are about one thing, however strict each is.
     pub(crate) fn shares_subject(&self, other: &Self) -> bool {
         match (self, other) {
@@ -94,10 +160,7 @@ impl Entry {
             }
             Effect::Door { approval: true, .. } => Some(Closes::Door {}),
             Effect::RevokeInvite { invite } => Some(Closes::Invite { invite }),
-            Effect::RevokeKey { key } => Some(Closes::Key {
-                did: self.author,
-                key,
-            }),
+            Effect::RevokeKey { key } => Some(Closes::of_key(self.author, key)),
             _ => None,
         }
     }
@@ -123,7 +186,7 @@ impl Action {
                 ..
             } => Some(Closes::Door {}),
             Self::RevokeInvite { invite } => Some(Closes::Invite { invite }),
-            Self::RevokeKey { key, .. } => Some(Closes::Key { did: author, key }),
+            Self::RevokeKey { key, .. } => Some(Closes::of_key(author, key)),
             Self::Found { .. }
             | Self::SetProfile { .. }
             | Self::HandOver { .. }

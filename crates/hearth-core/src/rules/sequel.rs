@@ -124,6 +124,12 @@ pub fn is_left_out<L: Ledger>(ledger: &mut L) -> Result<bool, L::Error> {
     }
 }
 
+/// Whether an invite from before the seal still stands. That is never so after a run or a seal's step under rules that have
+/// sequels, unless the host has cheated.
+pub fn spares_an_invite<L: Ledger>(ledger: &mut L) -> Result<bool, L::Error> {
+    Ok(end_an_invite(ledger)?.is_some())
+}
+
 /// Takes what the last run has left, up to the first thing that still needs a sequel.
 fn finish_next<L: Ledger>(
     ledger: &mut L,

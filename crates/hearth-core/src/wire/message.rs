@@ -126,6 +126,8 @@ messages! {
         /// The newest thing that the host has signed of a group's log for this client, sent on
         /// reconnecting. If the host has lost those entries, it halts.
         Seen(crate::log::seen::Seen) = "#seen",
+        /// Shows proofs as `#seen` does, and asks for a receipt.
+        Judge(super::Judge) = "#judge",
     }
 }
 
@@ -150,6 +152,8 @@ messages! {
         Heads(super::Heads) = "#heads",
         /// The server will send no more of a group.
         Ended(Ended) = "#ended",
+        /// Answers a `#judge`, unless the host is halted.
+        Judged(Box<Signed<super::Judged>>) = "#judged",
         /// Answers a `#call`.
         Reply(Response) = "#reply",
         /// Asks for bodies that the client offered to hold.

@@ -8,6 +8,7 @@ pub mod call;
 mod confirmation;
 mod endorsement;
 mod identity;
+mod judging;
 mod keep;
 mod message;
 mod own;
@@ -25,6 +26,7 @@ pub use self::endorsement::{ENDORSES_SINCE_RULES, Endorse, Endorsed, Endorsement
 pub use self::identity::{
     Approach, CHALLENGE_BYTES, Identity, RevokedRelays, SESSION_LABEL, early_session, issuer_of,
 };
+pub use self::judging::{Judge, Judged};
 pub use self::message::*;
 pub use self::pass::Pass;
 pub use self::poll::{ChannelCount, GroupHead, Heads, Poll, Summarise, Summary, Terms};

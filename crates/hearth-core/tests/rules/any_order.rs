@@ -657,3 +657,37 @@ fn approval_ends_once_the_copy_of_a_profile_is_proved_to_be_older() {
     host.prove("owner", &private);
     assert!(!host.core().door.approval);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn approval_ends_though_the_proof_that_allows_it_changes_the_profile() {
+    let mut host = Host::new();
+    let door = |on| Action::SetDoor {
+        approval: Some(on),
+        joins_per_minute: None,
+        saw: None,
+    };
+    host.keep("owner", door(true));
+    host.back_up();
+    let [first, mut second] = ["first", "second"].map(|about| {
+        let private = Action::SetProfile {
+            replaces: host.core().profile_version.unwrap().id,
+            profile: Profile {
+                public: false,
+                about: about.into(),
+                ..profile(true)
+            },
+            saw: None,
+            shuts: false,
+        };
+        host.keep("owner", private)
+    });
+    let mut opening = host.keep("owner", door(false));
+    host.restore();
+    host.replay(&first);
+    host.take_back(&mut opening);
+    assert!(host.core().door.approval);
+    host.take_back(&mut second);
+    assert_eq!(host.core().profile.about, "second");
+    assert!(!host.core().door.approval, "known issue");
+}

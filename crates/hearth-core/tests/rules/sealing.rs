@@ -911,3 +911,58 @@ fn a_seal_waits_for_the_root_key_of_an_heir() {
     host.report("ann/root");
     assert_eq!(host.seal(), None);
 }
+
+#[test]
+fn the_owner_can_repeat_a_lost_change_that_stopped_a_role_from_hiding() {
+    let mut host = Host::new();
+    let moderators = host.moderators;
+    let change = |permissions: &[Permission]| Action::ChangeRole {
+        role: moderators,
+        replaces: moderators,
+        spec: role("moderators", 10, permissions),
+    };
+    let mut lost = host.keep("owner", change(&[Permission::Ban]));
+    let (id, closes) = (lost.written.id, Closes::Hiding { role: moderators });
+    let word = Closings {
+        v: FORMAT_VERSION,
+        group: host.group.unwrap(),
+        epoch: 1,
+        closings: vec![NamedClosing { id, closes }],
+    };
+    host.restore_sealed();
+    let closings = Signed::new(&word, &key("host")).into();
+    host.keep("ann", Action::Recall { closings });
+    host.report_moderators();
+    assert_eq!(host.seal().unwrap().missing.len(), 1);
+
+    assert!(is_sealed(
+        host.attempt("owner", change(&[Permission::Hide]))
+    ));
+    host.keep("owner", change(&[Permission::Ban, Permission::Pin]));
+    assert_eq!(host.seal(), None);
+    host.submit(&mut lost);
+    assert_eq!(host.core().roles[0].spec.permissions, [Permission::Ban]);
+}
+
+#[test]
+fn a_seal_lists_a_private_logs_closings_in_a_form_that_earlier_releases_keep_whole() {
+    /// The kind that they take these for.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    enum Earlier {
+        Key { did: Did, key: PublicKey },
+    }
+    let (did, role) = (did("ann"), EditId([7; 28]));
+    for closes in [Closes::Holding { did, role }, Closes::Hiding { role }] {
+        let bytes = cbor::encode(&closes);
+        let earlier: Earlier = cbor::decode(&bytes).unwrap();
+        assert_eq!(cbor::encode(&earlier), bytes);
+        assert_eq!(cbor::decode(&bytes), Ok(closes));
+        // A replica holds the same in memory as on disk, even if someone revokes a key that looks so.
+        let Earlier::Key { did, key } = earlier;
+        assert_eq!(
+            Action::RevokeKey { key, sig: None }.closes(did),
+            Some(closes)
+        );
+    }
+}

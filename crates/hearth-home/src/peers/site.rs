@@ -10,12 +10,15 @@ use hearth_client::{Client, View};
 use hearth_core::rules::Exclusion;
 use hearth_core::wire::Problem;
 use hearth_core::wire::call::{Body, BodyRef, Method};
-use hearth_core::{Class, Device, Did, EditId, GroupId, Receipt, Seq, Verdict};
+use hearth_core::{
+    Action, Blob, Class, Device, Did, Edit, EditId, GroupId, Nonce, Receipt, Seq, Verdict,
+};
 use rusqlite::Connection;
 use tokio::time::timeout;
 
 use super::Peers;
 use crate::Error;
+use crate::clock::now_us;
 use crate::following::ReadersKnown;
 use crate::link::Note;
 use crate::members::Member;
@@ -206,6 +209,33 @@ impl Site for Resident {
             Ok((returning::reopened(db, group, &did, DOUBTED)?, closings))
         });
         Ok(doubted.await?)
+    }
+
+    /// Only a peer has named that epoch. So a new word is for this device alone, whose thief would have the root key too.
+    async fn vouch(&self, group: GroupId, epoch: u32) -> io::Result<Option<Blob>> {
+        let (did, device) = (self.member.did, &self.member.device);
+        let word = match self.peers.members.root(&self.member, None) {
+            Ok(root) => Some(Action::vouch(&root.key(), epoch, vec![device.key.public()])),
+            Err(Error::NotFound(_)) => {
+                self.peers
+                    .db
+                    .read(move |db| settings::vouch(db, did))
+                    .await?
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let word = word.filter(|it| matches!(it, Action::Vouch { epoch: of, .. } if *of == epoch));
+        let Some(action) = word.filter(|_| !group.is_channel()) else {
+            return Ok(None);
+        };
+        let edit = Edit {
+            created_us: now_us(),
+            nonce: Nonce(rand::random()),
+            after: None,
+            action,
+        };
+        let draft = device.draft(Some(group), &edit).map_err(Error::from)?;
+        Ok(Some(device.seal(Some(group), [&draft].into_iter())))
     }
 
     fn confirm_closings(&self, receipts: &[&Receipt]) {

@@ -9,24 +9,28 @@
 //! A proof is kept until it is judged, for as long as its connection lasts. Unless this node or the
 //! shard's leader has reached it, that connection's writes to the group wait meanwhile. Others' do not, or any reader
 //! that is ahead of a follower could hold up a group. If they pass its number, it still differs.
+//!
+//! A client that asks is given a signed receipt for proofs that are judged, since a relay's word for that is worthless.
 
 mod compare;
 mod doubts;
 mod milestones;
 
+use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use hearth_core::backoff::Backoff;
 use hearth_core::log::seen::{Seen, Statement};
-use hearth_core::wire::ClientMessage;
-use hearth_core::{GroupId, Seq};
+use hearth_core::wire::{ClientMessage, Judge, Judged, ServerMessage};
+use hearth_core::{FORMAT_VERSION, GroupId, Seq, Signed};
 use hearth_replica::catalog::Change;
 use hearth_replica::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::sync::{Semaphore, TryAcquireError};
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::compare::has_root;
@@ -42,6 +46,8 @@ const ROOM_BYTES: (usize, usize) = (64 << 20, 8 << 20);
 const TASK_BYTES: usize = 1 << 10;
 /// A frame's header with a section for every channel is smaller than this.
 const PROOF_BYTES: usize = 128 << 10;
+/// The most receipts that one connection waits for.
+const RECEIPTS: usize = 256;
 /// How many proofs are held against the disk at once.
 const READERS: usize = 2;
 /// The pause before a proof that could not be judged is tried again.
@@ -61,9 +67,9 @@ impl Request for HasReached {
 /// From a node that has no current replica of the group, with whether a write waits for the reply. That says
 /// whether the proof was judged, and brings any halt, of which the asker's own catalog may hear only later.
 #[derive(Serialize, Deserialize)]
-struct Judge(Seen, bool);
+struct JudgeThere(Seen, bool);
 
-impl Request for Judge {
+impl Request for JudgeThere {
     const NAME: &str = "judge what was seen";
     type Reply = (bool, Option<Halts>);
 }
@@ -84,23 +90,13 @@ impl Proof {
         self.seen.check(&self.statement, node.host()).is_ok()
     }
 
-    /// Whoever stole a key that has been replaced must not be able to stop the host with it.
+    /// Neither a trial restore nor whoever stole a key that has been replaced must be able to stop the host.
     fn could_be_news(&self, node: &Node) -> bool {
         let (group, epoch, last) = self.statement.reach();
         last > 0
             && epoch >= node.epoch()
             && self.seen.serial() >= node.signing_key().warrant().serial
             && !node.catalog().halted().contains(&group)
-            && (!self.is_of_a_restore(node)
-                || matches!(self.statement, Statement::Frame(_))
-                    && !node.catalog().stopped().contains(&group))
-    }
-
-    /// A restore makes both a later epoch and a later key. It may be only a rehearsal, which shows
-    /// no loss here. So it stops just the group, and only once a reader has followed that there.
-    fn is_of_a_restore(&self, node: &Node) -> bool {
-        self.statement.reach().1 > node.epoch()
-            && self.seen.serial() > node.signing_key().warrant().serial
     }
 }
 
@@ -131,16 +127,17 @@ impl Lookout {
             async move { this.has_reached(reach) }
         });
         let this = lookout.clone();
-        node.peers().on_request(move |_, Judge(seen, is_awaited)| {
-            let this = this.clone();
-            async move {
-                let is_judged = match Proof::open(seen) {
-                    Some(proof) => this.judge(&proof, false, is_awaited).await.is_some(),
-                    None => true,
-                };
-                (is_judged, Halts::of(&this.node.catalog()))
-            }
-        });
+        node.peers()
+            .on_request(move |_, JudgeThere(seen, is_awaited)| {
+                let this = this.clone();
+                async move {
+                    let is_judged = match Proof::open(seen) {
+                        Some(proof) => this.judge(&proof, false, is_awaited).await.is_some(),
+                        None => true,
+                    };
+                    (is_judged, Halts::of(&this.node.catalog()))
+                }
+            });
         lookout
     }
 
@@ -150,6 +147,7 @@ impl Lookout {
             lookout: self.clone(),
             doubts,
             room: Arc::new(Semaphore::new(ROOM_BYTES.1)),
+            receipts: VecDeque::new(),
         })
     }
 
@@ -203,7 +201,7 @@ impl Lookout {
         if let Some(shard) = node.shard_of(&group) {
             let leader = self.other_judge(shard).filter(|_| may_pass_on);
             if leader.is_some() || !node.route(shard).answers {
-                let question = Judge(proof.seen.clone(), is_awaited);
+                let question = JudgeThere(proof.seen.clone(), is_awaited);
                 let (is_judged, halts) = node.peers().ask(leader?, &question).await.ok()?;
                 // Before the doubt ends, or the writes that wait for it would pass.
                 halts.inspect(|it| node.orders.take_halts(it));
@@ -236,21 +234,12 @@ impl Lookout {
         if !proof.could_be_news(node) {
             return Some(());
         }
-        let change = if proof.is_of_a_restore(node) {
-            tracing::error!(
-                %group,
-                "DATA WAS LOST, or a restored cluster has gone on with this group: a client holds \
-                 entry {last} of epoch {epoch}. Its writes have stopped until `hearth cluster recover`."
-            );
-            Change::StopGroup(group, own_epoch.into())
-        } else {
-            tracing::error!(
-                %group,
-                "DATA WAS LOST: a client holds entry {last} of epoch {epoch}, which this group lacks. \
-                 The host has halted. Run `hearth cluster recover`, with the newest data folders that are left."
-            );
-            Change::HaltGroup(group, own_epoch.into())
-        };
+        tracing::error!(
+            %group,
+            "DATA WAS LOST: a client holds entry {last} of epoch {epoch}, which this group lacks. \
+             The host has halted. Run `hearth cluster recover`, with the newest data folders that are left."
+        );
+        let change = Change::HaltGroup(group, own_epoch.into());
         node.change_catalog(change.clone());
         let mut catalogs = node.watch_catalog();
         let halted = catalogs.wait_for(|it| !it.lacks(&change));
@@ -264,32 +253,62 @@ struct Watch {
     doubts: Arc<Doubts>,
     /// It is closed when the connection ends.
     room: Arc<Semaphore>,
+    /// They are sent in the order asked.
+    receipts: VecDeque<JoinHandle<Option<ServerMessage>>>,
 }
 
 impl Watch {
-    fn take(&self, seen: Seen) -> Option<()> {
+    /// Begins to judge a proof, unless it cannot be news. The task says whether it has. It is an error if there is no room.
+    fn take(&self, seen: Seen) -> Result<Option<JoinHandle<bool>>, TryAcquireError> {
         let (lookout, own_room) = (self.lookout.clone(), self.room.clone());
-        let proof = Proof::open(seen).filter(|it| it.could_be_news(&lookout.node))?;
+        let Some(proof) = Proof::open(seen).filter(|it| it.could_be_news(&lookout.node)) else {
+            return Ok(None);
+        };
         let size_bytes = (2 * proof.seen.size_bytes() + TASK_BYTES) as u32;
-        let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(size_bytes).ok();
+        let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(size_bytes);
         let room = (take(&own_room)?, take(&lookout.room)?);
         let reach = proof.statement.reach();
         let mut doubt = (!lookout.has_reached(reach)).then(|| self.doubts.raise(reach.0));
-        self.lookout.runtime.spawn(async move {
-            for tries in 0.. {
+        Ok(Some(self.lookout.runtime.spawn(async move {
+            let (_room, mut tries) = (room, 0);
+            loop {
                 if doubt.is_some() && lookout.has_leader_reached(&proof).await == Some(true) {
                     doubt = None;
                 }
-                if lookout.judge(&proof, true, doubt.is_some()).await.is_some()
-                    || own_room.is_closed()
-                    || tries == 0 && !proof.is_genuine(&lookout.node)
-                {
-                    break;
+                if lookout.judge(&proof, true, doubt.is_some()).await.is_some() {
+                    return true;
+                }
+                if own_room.is_closed() || tries == 0 && !proof.is_genuine(&lookout.node) {
+                    return false;
                 }
                 sleep(Duration::from_millis(PAUSE.ms(tries))).await;
+                tries += 1;
             }
-            drop((doubt, room));
-        });
+        })))
+    }
+
+    /// Judges a question's proofs, and then makes its receipt. A client that gets none asks again on its next connection.
+    fn take_question(&mut self, question: Judge) -> Option<()> {
+        (question.proofs.len() <= Judge::MOST && self.receipts.len() < RECEIPTS).then_some(())?;
+        let (group, hash, node) = (question.group, question.hash(), self.lookout.node.clone());
+        let tasks = question.proofs.into_iter().map(|it| self.take(it));
+        let tasks = tasks.collect::<Result<Vec<_>, _>>().ok()?;
+        let epoch = node.epoch();
+        self.receipts
+            .push_back(self.lookout.runtime.spawn(async move {
+                for task in tasks.into_iter().flatten() {
+                    task.await.ok()?.then_some(())?;
+                }
+                let receipt = Judged {
+                    v: FORMAT_VERSION,
+                    group,
+                    epoch,
+                    question: hash,
+                };
+                let sign =
+                    || ServerMessage::Judged(Signed::new(&receipt, &node.signing_key()).into());
+                (!node.catalog().is_halted()).then(sign)
+            }));
         Some(())
     }
 }
@@ -302,14 +321,22 @@ impl Drop for Watch {
 
 impl Part for Watch {
     fn receive(&mut self, message: ClientMessage) -> Option<ClientMessage> {
-        let ClientMessage::Seen(seen) = message else {
-            return Some(message);
-        };
-        self.take(seen);
+        match message {
+            ClientMessage::Seen(seen) => drop(self.take(seen)),
+            ClientMessage::Judge(question) => drop(self.take_question(question)),
+            other => return Some(other),
+        }
         None
     }
 
-    fn poll_send(&mut self, _: &mut Context) -> Poll<Outgoing> {
+    fn poll_send(&mut self, cx: &mut Context) -> Poll<Outgoing> {
+        while let Some(next) = self.receipts.front_mut() {
+            let receipt = ready!(Pin::new(next).poll(cx));
+            self.receipts.pop_front();
+            if let Ok(Some(receipt)) = receipt {
+                return Poll::Ready(receipt.encode().into());
+            }
+        }
         Poll::Pending
     }
 }

@@ -2,7 +2,7 @@
 
 use hearth_core::log::seen::Seen;
 use hearth_core::wire::call::{GetView, View};
-use hearth_core::wire::{ClientMessage, Outcome};
+use hearth_core::wire::{ClientMessage, Judge, Outcome, ServerMessage};
 use hearth_core::{
     Attestation, Attested, Checkpoint, EditId, FORMAT_VERSION, FrameHeader, Seq, Signed, Verdict,
 };
@@ -230,6 +230,34 @@ async fn a_backlog_cannot_pass_the_proof_that_went_before_it_through_relays() {
 }
 
 #[tokio::test]
+async fn a_question_through_relays_gets_a_receipt_or_halts_the_host() {
+    let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
+    let [group] = found(&cluster, &owner).await;
+    let sound = post_with_proofs(&cluster, &owner, group).await;
+    back_up(&mut cluster);
+    let lost = post_with_proofs(&cluster, &owner, group).await;
+    restore(&mut cluster).await;
+    cluster.connect(1).await.save(&owner.posts(group, 3)).await;
+    let near = cluster.relay(&[cluster.address(1)]);
+    let far = cluster.relay(&[near.address()]);
+    let question = |proofs: [Seen; 4]| Judge {
+        group: group.id,
+        proofs: proofs.into(),
+    };
+    let (sound, mut reader) = (question(sound), connect(far.address()).await);
+    reader.send(ClientMessage::Judge(sound.clone())).await;
+    let receipt = loop {
+        if let ServerMessage::Judged(signed) = reader.receive().await.unwrap() {
+            break signed.verify(reader.hello.host).unwrap();
+        }
+    };
+    assert_eq!((receipt.group, receipt.question), (group.id, sound.hash()));
+
+    reader.send(ClientMessage::Judge(question(lost))).await;
+    until_halted(&cluster, 1, &[group]).await;
+}
+
+#[tokio::test]
 async fn a_halted_host_confirms_no_read_and_gives_no_body_of_any_group() {
     let (mut cluster, owner) = (Cluster::start(3).await, Member::new());
     let [group, other] = found(&cluster, &owner).await;
@@ -301,33 +329,24 @@ async fn a_senders_writes_wait_while_its_proof_cannot_be_judged_and_others_go_on
 }
 
 #[tokio::test]
-async fn a_real_restore_stops_only_a_group_that_was_followed_there_and_a_trial_none() {
+async fn any_proof_of_a_later_epoch_and_key_halts_the_host_unless_it_is_a_trials() {
     let (cluster, owner) = (Cluster::start(3).await, Member::new());
-    let [viewed, followed] = found(&cluster, &owner).await;
-    let header = header_after(&cluster, followed, 0).await;
+    let [rehearsed, viewed, other] = found(&cluster, &owner).await;
+    let header = header_after(&cluster, rehearsed, 0).await;
     let key = key_with_serial(&cluster, header.serial() + 1);
-    let mut view = view_of(&cluster, 1, viewed)
-        .await
-        .header
-        .unverified()
-        .unwrap();
-    let mut frame = header.unverified().unwrap();
+    let trial = key_with_serial(&cluster, hearth_core::Warrant::TRIAL_SERIAL);
+    let view = view_of(&cluster, 1, viewed).await.header;
+    let (mut view, mut frame) = (view.unverified().unwrap(), header.unverified().unwrap());
     (view.epoch, frame.epoch) = (9, 9);
     let mut reader = cluster.connect(1).await;
-    let trial = key_with_serial(&cluster, hearth_core::Warrant::TRIAL_SERIAL);
-    let rehearsed = FrameHeader {
-        group: viewed.id,
-        ..frame.clone()
-    };
-    for seen in [
-        Signed::new(&rehearsed, &trial).into(),
-        Signed::new(&view, &key).into(),
-        Signed::new(&frame, &key).into(),
-    ] {
-        reader.send(ClientMessage::Seen(seen)).await;
-    }
-    until_halted(&cluster, 1, &[followed]).await;
-    assert_refused(&cluster, 1, &owner, followed).await;
-    reader.save(&owner.posts(viewed, 1)).await;
-    assert!(!view_of(&cluster, 1, viewed).await.stale);
+    reader
+        .send(ClientMessage::Seen(Signed::new(&frame, &trial).into()))
+        .await;
+    reader.save(&owner.posts(rehearsed, 1)).await;
+
+    reader
+        .send(ClientMessage::Seen(Signed::new(&view, &key).into()))
+        .await;
+    until_halted(&cluster, 1, &[viewed]).await;
+    assert_refused(&cluster, 1, &owner, other).await;
 }

@@ -125,11 +125,10 @@ fn a_peer_brings_the_new_epoch_with_its_verdicts_and_news_and_takes_texts_again(
     dev.until_noticed("home-a");
     carrier.post(group, "news");
 
-    // The host cannot tell a device that it has not heard from since the loss from a stolen one.
-    author.ok(&["peer", "sync"]);
-    assert_eq!(author.stale_texts(group), ["old"]);
-    dev.waive_devices(group, &author);
-    author.ok(&["peer", "sync"]);
+    eventually("the peer has carried the root key's word", || {
+        author.ok(&["peer", "sync"]);
+        author.stale_texts(group).contains(&"news".into())
+    });
     let edits = [
         author.queue(&["post", group, "general", "mine"]),
         author.queue(&["revise", old, "revised"]),
@@ -139,6 +138,34 @@ fn a_peer_brings_the_new_epoch_with_its_verdicts_and_news_and_takes_texts_again(
         edits.iter().all(|it| author.edit(it)["status"] == "saved")
             && author.stale_texts(group) == ["revised", "news", "mine"]
             && carrier.texts(group) == ["revised", "news", "mine"]
+    });
+}
+
+#[test]
+fn a_peer_brings_nothing_private_to_a_device_that_has_no_word_of_its_root_keys() {
+    let mut dev = Dev::start();
+    let (carrier, author) = dev.members();
+    let group = &carrier.found_private_with(&[&author]);
+    author.post(group, "old");
+    author.texts(group);
+    author.add_peer(&carrier);
+    let phrase = author.ok(&["key", "phrase"]).text("phrase");
+    author.typing(&phrase).ok(&["key", "remove"]);
+    dev.go_offline("home-b");
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-a");
+    carrier.post(group, "news");
+
+    // The host cannot tell such a device from a stolen one.
+    for _ in 0..3 {
+        author.ok(&["peer", "sync"]);
+        assert_eq!(author.stale_texts(group), ["old"]);
+    }
+    dev.waive_devices(group, &author);
+    eventually("the operator's word does", || {
+        author.ok(&["peer", "sync"]);
+        author.stale_texts(group).contains(&"news".into())
     });
 }
 

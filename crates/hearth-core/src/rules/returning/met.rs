@@ -5,7 +5,9 @@ use super::ranking::{Contest, PastOf, Ranking, Value};
 use super::trail::Subject;
 use super::twins;
 use crate::rules::{Barred, Decided, Ledger, Memo};
-use crate::{Action, Closes, EditId, NamedClosing, OpenRun, PageKey, Reason, Seq, Standing};
+use crate::{
+    Action, Closes, EditId, NamedClosing, OpenRun, PageKey, Permission, Reason, Seq, Standing,
+};
 
 /// The same as [`is_met`] for a closing with no proof, which is decided anew and may be found needless.
 pub(in crate::rules) fn is_claim_met<L: Ledger>(
@@ -76,7 +78,14 @@ fn is_saved<L: Ledger>(ledger: &mut L, id: &EditId) -> Result<bool, L::Error> {
 /// Whether a new edit after the entry `after` has made things as strict as a closing did. An older one
 /// could be undone by a lost edit that returns.
 fn is_outdone<L: Ledger>(ledger: &mut L, closes: Closes, after: Seq) -> Result<bool, L::Error> {
-    let Some((subject, value)) = Value::of_closing(closes) else {
+    let set = match closes {
+        // Any definition of the role that cannot hide will do.
+        Closes::Hiding { role } => Value::present(ledger, &Subject::Version(role))?
+            .filter(|it| matches!(it, Value::Role(spec) if !spec.permissions.contains(&Permission::Hide)))
+            .map(|it| (Subject::Version(role), it)),
+        other => Value::of_closing(other),
+    };
+    let Some((subject, value)) = set else {
         return Ok(false);
     };
     let is_as_strict = Value::present(ledger, &subject)?.is_some_and(|now| {

@@ -142,6 +142,8 @@ pub fn after_run<L: Ledger>(
         } = edit.action
         {
             shut.push(Closes::Holding { did, role });
+        } else if let Action::ChangeRole { role, .. } = edit.action {
+            shut.push(Closes::Hiding { role });
         }
     }
     // An invite with two names can be ended by either, and the run may have given it the second.

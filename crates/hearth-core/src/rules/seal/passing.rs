@@ -1,11 +1,13 @@
 //! What may pass a seal. The rest waits, and gets no verdict from a state that is known to be partial.
 
 use super::{Vouched, doubt};
-use crate::page::Seal;
+use crate::page::{Core, Seal};
 use crate::rules::decide::{Case, Halt, Ruling};
 use crate::rules::returning::{tightened, twins, void};
 use crate::rules::{Ledger, Memo};
-use crate::{Action, Class, Closes, Did, Effect, Profile, PublicKey, Reason, Wait};
+use crate::{
+    Action, Class, Closes, Did, Effect, Permission, Profile, PublicKey, Reason, RoleSpec, Wait,
+};
 
 /// How long an edit that meets a seal is told to stay away.
 pub(in crate::rules) const DELAY_MS: u32 = 1000;
@@ -110,6 +112,20 @@ pub fn outlasts_a_closing(action: &Action, old: &Profile) -> bool {
     }
 }
 
+/// Whether an action leaves a role unable to hide posts, as a missing closing did, and gives it nothing new.
+fn repeats_end_of_hiding(core: &Core, action: &Action) -> bool {
+    let &Action::ChangeRole { role, ref spec, .. } = action else {
+        return false;
+    };
+    let mut missing = core.seal.iter().flat_map(|it| &it.missing);
+    let only_takes = |old: &RoleSpec| {
+        let was_held = |it: &Permission| *it != Permission::Hide && old.permissions.contains(it);
+        (&spec.name, spec.rank) == (&old.name, old.rank) && spec.permissions.iter().all(was_held)
+    };
+    missing.any(|it| it.closes == Closes::Hiding { role })
+        && core.role(&role).is_some_and(|(_, it)| only_takes(&it.spec))
+}
+
 /// Whether another edit can set back what this one sets, without naming it.
 fn can_be_undone(action: &Action) -> bool {
     matches!(
@@ -146,7 +162,10 @@ impl<L: Ledger> Case<'_, L> {
         let lasts = outlasts_a_closing(action, &core.profile);
         // Its author may have no proof, and an earlier closing may have left it nothing to tighten.
         let is_missing = seal.missing.iter().any(|it| it.id == id);
-        if is_in_doubt && (lasts || !is_ended && !is_missing && !self.tightens(action)?) {
+        if is_in_doubt
+            && !repeats_end_of_hiding(core, action)
+            && (lasts || !is_ended && !is_missing && !self.tightens(action)?)
+        {
             return Err(sealed());
         }
         let may_lack = !is_ended || lasts || action.closes(did).is_some();
