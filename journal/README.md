@@ -137,6 +137,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [twins](twins.md): An edit that returns beside its copy
 - [lost-waits](lost-waits.md): Waiting for lost edits
 - [seal](seal.md): Sealing a group after a loss
+- [limits-tried-again](limits-tried-again.md): Proposed fixes for limits after a disaster, and why they fail
 - [whom-the-root-key-confirms](whom-the-root-key-confirms.md): Which devices a server confirms unasked, and a browser's report
 - [vouching](vouching.md): Who reads and writes after a loss
 - [checking-vouches-and-search](checking-vouches-and-search.md): An outside trial of vouching, relays' passes, search and backups

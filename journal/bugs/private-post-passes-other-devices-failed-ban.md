@@ -5,4 +5,4 @@
 - **Cause:** The host kept an author's failures for each log, and the ban had failed in the group's.
 - **Fix:** From version 8 of the rules, a private log's texts [answer to the group's guards](../private-closings.md). So do reports. The failed taking of a role, or of `hide` from one, counts too.
 - **Tests:** `private_logs::guards` in the machine's tests.
-- **Cost:** Three more memos are read for each run in a private log. A device that has heard of a failure only from another device has one text rejected in each log that the target reads.
+- **Cost:** Three more memos are read for each run in a private log. A device that had heard of a failure only from another device had one text rejected in each log that the target reads, until [a later fix](known-failure-rejects-private-post.md).

@@ -18,4 +18,4 @@ Take two pasts. In one, a carrier delivered the post, was told `saved`, and went
 | Make the rejection final, by abandoning the post. | In the first past that loses a post which was saved, read and perhaps answered. |
 | Have a carrier hand over the proof before the post counts as saved. | The author is offline, which is why it was carried. |
 
-So either a rejection can be overruled or a saved edit is lost, and promise 3 names the first. No reviewer has tried to refute this yet.
+So either a rejection can be overruled or a saved edit is lost, and promise 3 names the first. [A later review](../limits-tried-again.md#a-carriers-proof-overrules-a-rejection-w1) did not refute this.

@@ -121,6 +121,13 @@ impl EditId {
         Self(id)
     }
 
+    /// What a text in a private log names as its `after`, to show that its device has heard of this edit's failure in the
+    /// group's log. It has a time that no edit can have, so nothing waits for it.
+    pub fn as_heard_of(mut self) -> Self {
+        self.0[..8].fill(u8::MAX);
+        self
+    }
+
     /// The creation time that the author claims, in microseconds since 1970.
     #[expect(clippy::expect_used, reason = "8 of 28 bytes")]
     pub fn created_us(&self) -> u64 {

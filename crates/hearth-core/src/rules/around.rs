@@ -3,7 +3,7 @@
 //! It can only delay or reject an edit, so an audit of one log needs none of it.
 
 use super::private::{self, arrears};
-use super::seal::vouching;
+use super::seal::{givings, vouching};
 use super::unheard::{self, Failure};
 use super::{Ledger, guards};
 use crate::{EditId, OpenRun, Within};
@@ -15,6 +15,8 @@ pub struct Around {
     pub(super) is_unvouched: bool,
     /// The same for the device that vouches for the run's void proof.
     pub(super) is_voucher_unvouched: bool,
+    /// Whether a lost role of the author's is on its way back.
+    pub(super) is_due_a_role: bool,
     /// The rest, if the run is for a private log.
     pub(super) group: Option<Box<Enclosing>>,
 }
@@ -42,6 +44,7 @@ impl Around {
         let did = run.run.author;
         let mut around = Self {
             is_unvouched: vouching::is_unvouched(group, (did, run.run.key), whole_since)?,
+            is_due_a_role: givings::is_due(group, did, whole_since, rules)?,
             ..Self::default()
         };
         if let Some(key) = run.precedent.as_ref().and_then(|it| it.voucher)

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::page::{Core, Member};
 use crate::{
-    Action, ChannelNo, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason, Rejection, Seq,
-    Standing, Wait, limits, text,
+    Action, ChannelNo, Class, Edit, EditId, Effect, MemberNo, PageKey, Permission, Reason,
+    Rejection, Seq, Standing, Wait, limits, text,
 };
 
 /// Why an edit gets no entry.
@@ -91,7 +91,13 @@ impl<L: Ledger> Case<'_, L> {
     pub(super) fn decide(&mut self, edit: &Edit) -> Ruling<Effect, L> {
         let mut effect = match self.ledger.head() {
             0 => self.effect(edit)?,
-            _ => self.past_the_seal(&edit.action, |case| case.effect(edit))?,
+            _ => {
+                let outcome = self.past_the_seal(&edit.action, |case| case.effect(edit));
+                match edit.action.class() {
+                    Class::Withdrawal => outcome?,
+                    _ => self.await_role(outcome)?,
+                }
+            }
         };
         self.await_vouching(&edit.action)?;
         if self.rules >= SIGHT_SINCE_RULES {

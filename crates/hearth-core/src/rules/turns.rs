@@ -10,7 +10,7 @@
 use serde::Serialize;
 
 use super::decide::{Case, Halt, Ruling};
-use super::{Barred, Decided, Ledger, Memo, Signer, guards, resends};
+use super::{Barred, Decided, Ledger, Memo, Signer, guards, private, resends};
 use crate::{Class, Did, EditId, Effect, OpenRun, Wait};
 
 /// The first version of the rules that keeps notes, and heeds conditions and resends.
@@ -87,6 +87,9 @@ pub(super) fn with_text<E>(run: &OpenRun, place: usize, effect: Effect) -> Resul
 
 /// Whether an edit has a verdict, and so have all those that it was rejected ahead of.
 fn has_had_its_turn<L: Ledger>(ledger: &mut L, id: EditId, rules: u16) -> Result<bool, L::Error> {
+    if rules >= private::JOINED_SINCE_RULES && id == id.as_heard_of() {
+        return Ok(true);
+    }
     let (mut link, mut steps) = (id, 0);
     while steps < STEPS {
         let decided = ledger.decided(&link)?;

@@ -237,7 +237,7 @@ pub(super) fn note_verdict<L: Ledger>(
     {
         Warned(signer.did, first).put(ledger, &true);
     }
-    let named = named_by(edit, &all);
+    let named = named_by(signer, edit, &all);
     // A text that is saved shows that no failure lets anyone in.
     let ends_chain = named.is_some() || is_text && matches!(decided, Decided::Saved { .. });
     for it in &mut all {
@@ -295,8 +295,12 @@ fn failures_around<L: Ledger>(
 }
 
 /// The failure that a text was written after, with its key.
-fn named_by(text: &Edit, all: &[Failure]) -> Option<(PublicKey, EditId)> {
-    let named = all.iter().find(|it| Some(it.id) == text.after)?;
+fn named_by(signer: &Signer, text: &Edit, all: &[Failure]) -> Option<(PublicKey, EditId)> {
+    let name = |it: &Failure| match signer.around.group {
+        Some(_) => it.id.as_heard_of(),
+        None => it.id,
+    };
+    let named = all.iter().find(|it| Some(name(it)) == text.after)?;
     Some((named.key, named.id))
 }
 
@@ -328,7 +332,7 @@ impl<L: Ledger> Case<'_, L> {
         let (text, behind) = (&run.edits[place].1, Behind::of(run, place, self.rules));
         let all =
             failures_around(self.ledger, self.signer, text, self.rules).map_err(Halt::Storage)?;
-        let (key, named) = (self.signer.key, named_by(text, &all));
+        let (key, named) = (self.signer.key, named_by(self.signer, text, &all));
         for it in all {
             let known_us = match it.is_up_to(named) {
                 true => it.failed_us,

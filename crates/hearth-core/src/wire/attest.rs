@@ -79,7 +79,7 @@ pub struct Readers {
 pub struct Proof {
     /// They cover the rejected edits, and those that this very submission saved.
     pub attestations: Vec<Signed<Attestation>>,
-    /// Who could read the group just after, if a body was saved. It lists only the newest closings.
+    /// Who could read the group just after, if a body was saved or the group is private. It lists only the newest closings.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub readers: Option<Readers>,
 }

@@ -17,6 +17,10 @@ pub(crate) struct Guarding {
     pub(crate) failed: BTreeSet<(Pair, EditId)>,
     /// Those of other devices, pending or failed, that no text of this one has named yet.
     pub(crate) unnamed: BTreeSet<(Pair, EditId)>,
+    /// Other devices' edits that would take someone from a private log, each with whether it has failed.
+    pub(crate) dismissals: BTreeMap<(Pair, EditId), bool>,
+    /// For each private log, the last of those that a text has named.
+    named_in_private: BTreeMap<Pair, EditId>,
     /// Those that an export has without a verdict. Its texts may come in a later request.
     pub(crate) imported: BTreeSet<EditId>,
     /// The [premises](is_premise) that are pending or lost.
@@ -41,7 +45,13 @@ pub(crate) fn is_premise(action: &Action) -> bool {
 impl Guarding {
     /// The newest failure of another device's that the host does not know this one to have heard of.
     /// The next text names it, or the host would reject that text as written in ignorance.
-    pub(crate) fn take_unnamed(&mut self, pair: Pair) -> Option<EditId> {
+    pub(crate) fn take_unnamed(&mut self, pair @ (log, author): Pair) -> Option<EditId> {
+        if log.is_channel() {
+            let is_around = |(group, did): Pair| did == author && group.contains_log(&log);
+            let mut all = self.dismissals.iter();
+            let (&(_, id), _) = all.rfind(|(it, has_failed)| **has_failed && is_around(it.0))?;
+            return (self.named_in_private.insert(pair, id) != Some(id)).then(|| id.as_heard_of());
+        }
         let all = (pair, EditId([0; 28]))..=(pair, EditId([u8::MAX; 28]));
         let failed = self.unnamed.extract_if(all, |it| self.failed.contains(it));
         failed.last().map(|(_, id)| id)

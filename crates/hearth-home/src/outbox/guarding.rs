@@ -24,6 +24,14 @@ impl Link {
             of.unnamed.insert(((group, author), id));
         }
         let is_open = stored.fate == Fate::Pending || stored.is_stranded();
+        let is_resend = stored.edit.first_sending().is_some();
+        let has_failed = matches!(stored.fate, Fate::Decided(Verdict::Rejected(why)) if Exclusion::fails_by(why, is_resend));
+        if Exclusion::of_private_logs(&stored.edit.action).is_some() && !is_own() {
+            match is_open || has_failed {
+                true => of.dismissals.insert(((group, author), id), has_failed),
+                false => of.dismissals.remove(&((group, author), id)),
+            };
+        }
         if is_open && is_premise(&stored.edit.action) {
             (of.premises).insert(id, ((group, author), stored.edit.action.clone()));
         } else {
@@ -36,7 +44,7 @@ impl Link {
             _ if stored.is_stopped() => drop(of.stopped.insert(id)),
             _ if is_open => {
                 if Exclusion::of(&stored.edit.action).is_some() {
-                    of.pending.insert(id, stored.edit.first_sending().is_some());
+                    of.pending.insert(id, is_resend);
                 }
                 self.client().guard(group, author, id, &stored.guards);
             }
@@ -48,6 +56,15 @@ impl Link {
     pub(crate) fn note_verdict(&mut self, (group, author): Pair, id: EditId, verdict: Verdict) {
         self.guarding.stopped.remove(&id);
         self.guarding.premises.remove(&id);
+        if self
+            .guarding
+            .dismissals
+            .remove(&((group, author), id))
+            .is_some()
+            && matches!(verdict, Verdict::Rejected(why) if Exclusion::fails_by(why, false))
+        {
+            self.guarding.dismissals.insert(((group, author), id), true);
+        }
         match (verdict, self.guarding.pending.remove(&id)) {
             (Verdict::Rejected(why), Some(is_resend)) if Exclusion::fails_by(why, is_resend) => {
                 self.guarding.failed.insert(((group, author), id));

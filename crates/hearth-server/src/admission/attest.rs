@@ -166,7 +166,8 @@ pub(super) fn prove(
         let (verdict, time_ms) = match (*answer, addition) {
             (Answer::Rejected(rejection), _) => (Verdict::Rejected(rejection), 0),
             (Answer::Saved(seq), Some(addition)) if let Some(time_ms) = addition.time_ms(seq) => {
-                readers = readers.or(pins_body.then_some(addition));
+                // Whatever returns to a group that has gone private must come behind the word of that.
+                readers = readers.or((pins_body || !addition.readers.public).then_some(addition));
                 (Verdict::Saved(seq), time_ms)
             }
             _ => continue,

@@ -1,10 +1,11 @@
 //! What clients can prove after images of all nodes were put back in place.
 
 use hearth_core::log::seen::Seen;
-use hearth_core::wire::call::{GetView, View};
-use hearth_core::wire::{ClientMessage, Judge, Outcome, ServerMessage};
+use hearth_core::wire::call::{GetGroup, GetView, View};
+use hearth_core::wire::{ClientMessage, Judge, Outcome, ServerMessage, Submit};
 use hearth_core::{
-    Attestation, Attested, Checkpoint, EditId, FORMAT_VERSION, FrameHeader, Seq, Signed, Verdict,
+    Action, Attestation, Attested, Checkpoint, EditId, FORMAT_VERSION, FrameHeader, Profile, Seq,
+    Signed, Verdict,
 };
 use hearth_server::ops::cluster::Layout;
 
@@ -349,4 +350,38 @@ async fn any_proof_of_a_later_epoch_and_key_halts_the_host_unless_it_is_a_trials
         .await;
     until_halted(&cluster, 1, &[viewed]).await;
     assert_refused(&cluster, 1, &owner, other).await;
+}
+
+#[tokio::test]
+async fn the_verdict_on_a_join_comes_with_the_word_that_its_group_has_gone_private() {
+    let (cluster, owner) = (Cluster::start(1).await, Member::new());
+    let [group] = found(&cluster, &owner).await;
+    let mut client = cluster.connect(1).await;
+    let get = GetGroup { group: group.id };
+    let core = client.call(get, None).await.unwrap().core;
+    let shutting = Action::SetProfile {
+        replaces: core.profile_version.unwrap().id,
+        profile: Profile {
+            public: false,
+            ..core.profile.clone()
+        },
+        saw: None,
+        shuts: false,
+    };
+    let (shutting, _) = client.act(&owner, group, shutting).await;
+
+    let (_, join) = Member::new().edit(group.id, Action::Join { invitation: None });
+    let (runs, epoch) = (vec![join], Some(1));
+    client
+        .send(ClientMessage::Submit(Submit { runs, epoch }))
+        .await;
+    let proof = loop {
+        if let ServerMessage::Answers(mut answers) = client.receive().await.unwrap()
+            && let Some(answered) = answers.runs.pop()
+        {
+            break answered.proof.unwrap();
+        }
+    };
+    let word = proof.readers.unwrap().words[0].unverified().unwrap();
+    assert_eq!(word.closings[0].id, shutting);
 }

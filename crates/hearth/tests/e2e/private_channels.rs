@@ -362,3 +362,70 @@ fn the_operator_purges_a_post_there_by_naming_its_group() {
         crate::harness::NODES.iter().all(is_clear)
     });
 }
+
+#[test]
+fn a_device_that_has_heard_of_anothers_failed_taking_of_a_role_posts_at_once() {
+    let mut dev = Dev::start();
+    let (owner, laptop) = dev.members();
+    let eve = owner.housemate("eve");
+    let group = &owner.found_with(&[&laptop, &eve]);
+    open_back_room(&owner, group, &[&laptop, &eve]);
+    let powers = ["--permissions", "roles", "--rank", "50"];
+    owner.ok(&[&["role", "create", group, "heads"][..], &powers].concat());
+    owner.ok(&["role", "give", group, "heads", &laptop.did()]);
+    let phone = dev.add_paired(&laptop, "phone");
+    for device in [&laptop, &phone] {
+        device.fresh(&["members", group]);
+        device.fresh(&["read", group, "back"]);
+    }
+    dev.kill("phone");
+    dev.go_offline("home-b");
+    let taking = laptop.queue(&["role", "take", group, "staff", &eve.did()]);
+    owner.ok(&["role", "take", group, "heads", &laptop.did()]);
+    dev.go_online("home-b");
+    assert_eq!(laptop.verdict(&taking)["reason"], "not_permitted");
+    dev.restart("phone");
+    eventually("the phone lists it", || {
+        phone.run(&["peer", "sync"]);
+        phone.run(&["outbox"]).out.contains("not_permitted")
+    });
+
+    let post = phone.ok(&["post", group, "back", "Eve stays, then"]);
+    assert_eq!(post["status"], "saved");
+    let export = &dev.dir().join("export").display().to_string();
+    owner.ok(&["export", &post.text("group"), export]);
+    owner.ok(&["audit", export]);
+}
+
+#[test]
+fn a_post_waits_for_its_authors_lost_role_which_has_waited_for_their_join() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_with(&[]);
+    dev.back_up_host();
+    holder.ok(&["join", group]);
+    open_back_room(&owner, group, &[&holder]);
+    holder.fresh(&["channel", "list", group]);
+    holder.fresh(&["read", group, "back"]);
+    dev.go_offline("home-b");
+    let post = holder.queue(&["post", group, "back", "written offline"]);
+    dev.lose_all_since_the_backup();
+    dev.until_noticed("home-a");
+    eventually("the seal has gone, and the channel is back", || {
+        dev.seals(group).contains("Nothing is sealed")
+            && owner
+                .run(&["read", group, "back"])
+                .out
+                .contains("up to date")
+    });
+
+    dev.kill("home-a");
+    dev.go_online("home-b");
+    eventually("the host has put it off", || {
+        let state = holder.edit(&post);
+        assert_eq!(state["status"], "pending", "{state}");
+        state["why"] == "waiting" && state.to_string().contains("the host has not had")
+    });
+    dev.restart("home-a");
+    eventually("it is saved", || holder.edit(&post)["status"] == "saved");
+}

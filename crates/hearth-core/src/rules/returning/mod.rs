@@ -42,7 +42,7 @@ pub(super) fn void(edit: EditId) -> Effect {
 }
 
 /// Waits for an edit whose id is not known, such as someone's joining.
-fn wait<T, E>() -> Result<T, Halt<E>> {
+pub(super) fn wait<T, E>() -> Result<T, Halt<E>> {
     Err(Halt::Early(Wait::Waiting, super::WAITING_DELAY_MS.into()))
 }
 

@@ -4,7 +4,7 @@
 //! each member has used. So an audit takes them as they are, if they [may be taken](may_take).
 
 use super::edits::{sort_recalled, waits_for};
-use super::{LineageOf, doubt, guesses, is_unlisted, lineage, state, vouching};
+use super::{LineageOf, doubt, givings, guesses, is_unlisted, lineage, state, vouching};
 use crate::page::{Awaited, Claimed, PAGE_ROWS, Role, SealStep};
 use crate::rules::{Barred, Decided, Ledger, Memo, Twin, private, reset, returning};
 use crate::{
@@ -34,6 +34,9 @@ pub fn before_run<L: Ledger>(
     }
     let lineage = lineage(ledger)?;
     let returns = run.precedent.as_ref().is_some_and(Precedent::proves_saving);
+    if returns && run.picked.is_none() {
+        givings::note(ledger, run, rules)?;
+    }
     let begins = if lineage.is_due(epoch) {
         Some(ledger.head())
     } else {

@@ -14,6 +14,7 @@
 
 mod doubt;
 mod edits;
+pub(super) mod givings;
 mod guesses;
 mod host;
 mod lineage;
