@@ -20,7 +20,9 @@ We first took the fourth for the whole fix. But a revocation needs only the phra
 **Why the rest cannot be closed.** In one past the host fails at noon, and the laptop dials in vain until the restore. In the other the laptop's line fails at noon, a borrowed machine revokes the phone at one, and the host fails at two.
 The laptop, the phone and the restored host hold the same bytes in both. So the phone is confirmed unasked in both or in neither, and the third row is the only alternative.
 
-**How a server knows that it ran.** It must have heard the old epoch in this process, and a clock that counts sleep must show no gap of 25 s since (`link/vigil.rs`). Otherwise it notes for good that it slept through a loss, since a later loss that it does see tells it nothing of the first.
+**How a server knows that it ran.** It must have had the host's fresh list of revoked devices in the old epoch, and a clock that counts sleep must show no gap of 25 s since (`link/vigil.rs`). It asks for that list after each start or sleep. Otherwise it notes for good that it slept through a loss, since a later loss that it does see tells it nothing of the first.
+
+At first any greeting in the old epoch was enough. A model that reviewed it started the laptop during the outage, and the last node greeted it, so the stolen phone was let in. It also found that a sleep which the connection outlasted counted for as long as that connection lived. The list mends both, for two calls at each start.
 
 ## The other gaps
 

@@ -69,9 +69,6 @@ impl Link {
         } else if was_provisional {
             self.notes.push(Note::Host(self.host.clone()));
         }
-        // A greeting comes before its connection is counted.
-        let connection = self.connections + u64::from(self.offline.is_some());
-        self.vigil.hear(connection, hearth_client::now_ms());
     }
 
     /// A peer has shown a view of this epoch, under the newest key that is known.

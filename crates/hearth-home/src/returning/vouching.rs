@@ -5,24 +5,80 @@
 //! has yet to [meet](unmet) a third device. Any other server gives the word that it has kept, if any.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use hearth_client::now_ms;
+use hearth_core::backoff::Backoff;
 use hearth_core::wire::ProblemCode;
-use hearth_core::{Action, Device, Did, PublicKey, limits};
+use hearth_core::{Action, Device, Did, PublicKey, Standing, limits};
 use rusqlite::Connection;
+use tokio::time::{Instant, sleep};
 
 use super::attesting::PAUSE;
 use super::{Pair, Returner};
 use crate::Error;
+use crate::link::Link;
 use crate::store::gaps::{self, Subject};
 use crate::store::{members, settings, unmet};
 
+/// The pause before the host is asked again for its list of revoked devices.
+const RETRY: Backoff = Backoff::new(200, 10_000);
+
 impl Returner {
-    /// Notes that this server is running, for ever.
+    /// Notes that this server is running, and asks what it has missed after each start or sleep, for ever.
     pub(crate) async fn keep_vigil(self: Arc<Self>) {
-        loop {
-            self.link.lock().vigil.look(hearth_client::now_ms());
-            tokio::time::sleep(PAUSE).await;
+        let beat = async {
+            loop {
+                self.link.lock().vigil.look(now_ms());
+                sleep(PAUSE).await;
+            }
+        };
+        let catch_up = async {
+            let mut failures = 0;
+            loop {
+                let is_due = |link: &mut Link| {
+                    let epoch = link.host.epoch.filter(|_| link.trouble().is_none());
+                    epoch.filter(|_| !link.vigil.look(now_ms()))
+                };
+                let Some(epoch) = self.link.until(Instant::now() + PAUSE, is_due).await else {
+                    continue;
+                };
+                let asked_ms = now_ms();
+                if self.hear_all_revocations(epoch).await.is_ok() {
+                    self.link.lock().vigil.hear(asked_ms, now_ms());
+                    failures = 0;
+                } else {
+                    sleep(Duration::from_millis(RETRY.ms(failures))).await;
+                    failures += 1;
+                }
+            }
+        };
+        tokio::join!(beat, catch_up);
+    }
+
+    /// Notes the revoked devices of the members whose root keys are here. It fails unless the host was still in `epoch` then.
+    async fn hear_all_revocations(&self, epoch: u32) -> Result<(), Error> {
+        let mut residents = Vec::from_iter(self.members.roster.read().iter().cloned());
+        residents.retain(|it| self.members.identity(it).root_key_here);
+        let mut witness = None;
+        for member in residents {
+            match self.members.hear_revocations(&member).await {
+                Err(Error::Forbidden(_)) => continue,
+                heard => heard?,
+            }
+            let mut groups = self.link.lock().memberships(&member.did).into_iter();
+            let active = groups.find(|it| it.standing == Some(Standing::Active));
+            witness = active.map(|it| (member, it.group)).or(witness);
         }
+        // That list names no epoch, and a relay's greeting may be from before a loss.
+        if let Some((member, group)) = witness {
+            match self.members.vouched_in(&member.device, group).await {
+                Ok(found) => self.link.lock().learn_epoch(Some(found.epoch)),
+                Err(problem) if problem.error == ProblemCode::NotFound => {}
+                Err(problem) => return Err(Error::Unavailable(problem.message)),
+            }
+        }
+        self.link.lock_in(Some(epoch)).map(drop)
     }
 
     /// Gives a group what word there is for devices that it lacks one for. Says whether nothing is left to give.
@@ -68,9 +124,11 @@ impl Returner {
         let Some(ref word @ Action::Vouch { ref devices, .. }) = word else {
             return Ok(true);
         };
-        // A restored server asks every group before it syncs with another device, even one that keeps nothing from that.
-        let may_be_asked = !named.is_empty() && self.unrevoked_devices(author).await?.len() > 1;
-        let known = found.vouched.or(trusted.filter(|_| may_be_asked));
+        // A group that keeps nothing from other devices is asked about them by a restored server. It may also come to keep
+        // something, and this server would not notice that if it is trusted itself.
+        let has_others = !named.is_empty() && self.unrevoked_devices(author).await?.len() > 1;
+        let trusted = trusted.filter(|it| has_others || it.contains(&device.key.public()));
+        let known = found.vouched.or(trusted);
         if known.is_none_or(|known| devices.iter().all(|it| known.contains(it))) {
             return Ok(true);
         }

@@ -72,11 +72,9 @@ impl<'a> Loss<'a> {
         awaits_losses(&self.lineage, seal, self.epoch)
     }
 
-    /// Whether a member's devices need vouching, and can get it. A thief may have left since the loss, but can have put their
-    /// member out in no other way.
+    /// Whether a member's devices need vouching. If they have gone since the loss, that may have been a thief's doing.
     pub(super) fn hears_vouch_of(&self, row: &Member) -> bool {
-        row.standing == Standing::Active
-            || row.standing == Standing::Left && self.lineage.epoch_at(row.since) >= self.epoch
+        row.standing == Standing::Active || self.lineage.epoch_at(row.since) >= self.epoch
     }
 
     /// The epoch as of which devices need vouching, if they do.

@@ -58,6 +58,15 @@ fn a_server_with_the_root_key_confirms_a_device_that_was_set_up_from_the_phrase(
 
 #[test]
 fn a_server_that_was_off_at_the_loss_confirms_no_other_device_unasked() {
+    sleep_through_a_revocation(false);
+}
+
+#[test]
+fn nor_does_one_that_is_started_during_the_outage_and_greeted_by_the_last_node() {
+    sleep_through_a_revocation(true);
+}
+
+fn sleep_through_a_revocation(starts_in_outage: bool) {
     let mut dev = Dev::start();
     let (owner, laptop) = dev.members();
     let group = &owner.found_private_with(&[&laptop]);
@@ -74,10 +83,18 @@ fn a_server_that_was_off_at_the_loss_confirms_no_other_device_unasked() {
         .for_each(|it| dev.kill(it));
     borrowed.ok(&["device", "revoke", &keys[0]]);
     dev.kill("borrowed");
+    if starts_in_outage {
+        ["node-2", "node-3"].iter().for_each(|it| dev.kill(it));
+        dev.restart("home-b");
+        eventually("it is greeted", || {
+            laptop.ok(&["status"])["connected"] == true
+        });
+    }
     dev.lose_all_since_the_backup();
-    ["home-a", "home-b", "phone"]
-        .iter()
-        .for_each(|it| dev.restart(it));
+    if !starts_in_outage {
+        dev.restart("home-b");
+    }
+    ["home-a", "phone"].iter().for_each(|it| dev.restart(it));
     until_unsealed(&dev, group);
     owner.post(group, "a secret");
     until_read(&laptop, group, "a secret");
@@ -195,10 +212,9 @@ fn a_stolen_device_is_not_given_its_members_own_texts_even_if_it_leaves() {
     phone.post(group, "a secret");
     dev.until_noticed("stolen");
 
-    for leaves in [false, true] {
-        if leaves {
-            stolen.ok(&["leave", group]);
-        }
+    owner.ok(&["group", "door", group, "--approval", "true"]);
+    for command in ["members", "leave", "join"] {
+        stolen.run(&[command, group]);
         let fetched = stolen.run(&["fetch-records"]);
         assert!(
             dev.files_holding("stolen", "a secret").is_empty(),
@@ -206,9 +222,30 @@ fn a_stolen_device_is_not_given_its_members_own_texts_even_if_it_leaves() {
         );
     }
 
+    let standings = owner.fresh(&["members", group]);
+    assert!(standings.to_string().contains("requested"), "{standings}");
     let tablet = dev.add_home("tablet").typing(&phrase);
     eventually("the phrase still brings it back", || {
         tablet.run(&["account", "recover"]);
         tablet.run(&["records"]).out.contains("a secret")
     });
+}
+
+#[test]
+fn a_server_confirms_the_other_devices_in_a_public_group_that_it_joins_before_that_goes_private() {
+    let mut dev = Dev::start();
+    let (owner, laptop) = dev.members();
+    let phone = dev.add_paired(&laptop, "phone");
+    dev.back_up_host();
+    dev.lose_all_since_the_backup();
+    ["home-a", "home-b", "phone"]
+        .iter()
+        .for_each(|it| dev.until_noticed(it));
+    let group = &owner.found_with(&[&laptop]);
+    eventually("the phone's word is in the log", || {
+        laptop.fresh(&["group", "show", group])["seq"].as_u64() > Some(3)
+    });
+    owner.ok(&["group", "set", group, "--public", "false"]);
+    owner.post(group, "members only");
+    until_read(&phone, group, "members only");
 }

@@ -15,8 +15,7 @@ use crate::page::SealStep;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
 use crate::{
-    Action, Class, Did, Effect, Entry, OpenRun, PageKey, PublicKey, Reason, Seq, Standing, Wait,
-    limits,
+    Action, Class, Did, Effect, Entry, OpenRun, PageKey, PublicKey, Reason, Seq, Wait, limits,
 };
 
 /// The first version of the rules in which devices need vouching.
@@ -242,19 +241,17 @@ impl<L: Ledger> Case<'_, L> {
         let lineage = lineage(self.ledger).map_err(Halt::Storage)?;
         let trusted = TrustedOf(did).get(self.ledger).map_err(Halt::Storage)?;
         let known = trusted.unwrap_or_default().only(epoch);
-        // Someone who has left needs a trusted device for their own texts, and can make only so many entries by that.
-        let is_leaver = match (self.signer.known.member, &known) {
-            (Some(number), Some(known)) if self.rules >= VOUCHERS_SINCE_RULES => {
-                self.member(number)?.standing == Standing::Left
-                    && known.len() < limits::REPORTED_DEVICES
-            }
-            _ => false,
-        };
-        if (is_active || is_leaver)
-            && may_have_reached(&lineage, epoch, self.rules)
-            && known.is_some_and(|known| keys.iter().any(|it| !known.contains(it)))
+        // Someone who is out needs a trusted device for their own texts. They can name only that, and only so many.
+        let has_room = known
+            .as_ref()
+            .is_some_and(|it| it.len() < limits::REPORTED_DEVICES);
+        let is_heard =
+            self.rules >= VOUCHERS_SINCE_RULES && self.signer.known.member.is_some() && has_room;
+        let mut devices = keys.to_vec();
+        devices.retain(|it| is_active || is_heard && *it == key);
+        if may_have_reached(&lineage, epoch, self.rules)
+            && known.is_some_and(|known| devices.iter().any(|it| !known.contains(it)))
         {
-            let devices = keys.to_vec();
             return Ok(SealStep::Vouched { epoch, devices }.into_effect(self.id));
         }
         let may_report = self.rules >= VOUCHERS_SINCE_RULES && keys.contains(&key);
