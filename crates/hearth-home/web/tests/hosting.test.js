@@ -113,8 +113,7 @@ test("after a restore of the groups, a member who is still signed in is told wha
     await tab.press("Use the phrase");
     await tab.page.locator("#main").waitFor();
     await tab.go(`group=${group}`);
-    await tab.sees("This group is sealed");
-    await operate("unseal", group, `--waive=${did}`, config);
+    // That sign-in was their report, so the operator waives nobody.
     await tab.sees("hello, all");
   });
 });

@@ -23,7 +23,11 @@ impl Dev {
     }
 
     pub(crate) fn lose_all_since_the_backup(&mut self) {
-        NODES.iter().for_each(|node| self.kill(node));
+        for node in NODES {
+            if self.is_running(node) {
+                self.kill(node);
+            }
+        }
         let (backup, key) = ["backup", "authority/host.key"]
             .map(|it| self.dir().join(it))
             .into();

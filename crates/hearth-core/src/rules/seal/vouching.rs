@@ -14,9 +14,7 @@ use super::{Lineage, lineage};
 use crate::page::SealStep;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
-use crate::{
-    Action, Class, Did, Effect, Entry, OpenRun, PageKey, PublicKey, Reason, Seq, Wait, limits,
-};
+use crate::{Action, Class, Did, Effect, Entry, OpenRun, PublicKey, Reason, Seq, Wait, limits};
 
 /// The first version of the rules in which devices need vouching.
 pub const SINCE_RULES: u16 = 7;
@@ -55,6 +53,10 @@ pub struct Trusted {
     all: u32,
     /// That of each one that was vouched for, oldest first.
     devices: Vec<(PublicKey, u32)>,
+    /// The one by which they came to a group that was founded in that epoch. A seal of the same epoch shows that the group is
+    /// older, so that their coming may have been no new edit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    entrant: Option<(PublicKey, u32)>,
 }
 
 impl Trusted {
@@ -62,6 +64,17 @@ impl Trusted {
     pub fn only(&self, epoch: u32) -> Option<Vec<PublicKey>> {
         let vouched = self.devices.iter().filter(|it| it.1 >= epoch);
         (self.all < epoch).then(|| vouched.map(|it| it.0).collect())
+    }
+
+    /// The same with the device by which they came, if that still counts in a group with this `lineage`.
+    pub fn only_in(&self, lineage: &Lineage, epoch: u32) -> Option<Vec<PublicKey>> {
+        let mut keys = self.only(epoch)?;
+        let counts = |&(key, of): &(PublicKey, u32)| {
+            of >= epoch && !lineage.has_seal_of(of) && !keys.contains(&key)
+        };
+        let entrant = self.entrant.filter(counts);
+        keys.extend(entrant.map(|it| it.0));
+        Some(keys)
     }
 }
 
@@ -95,7 +108,15 @@ pub(super) fn found<L: Ledger>(
         return Ok(());
     }
     AllTrusted.put(ledger, &1);
-    trust(ledger, run.run.author, &[run.run.key], epoch)
+    enter(ledger, run.run.author, run.run.key, epoch)
+}
+
+/// Trusts the device by which a member has come to a group that has had no seal.
+fn enter<L: Ledger>(ledger: &mut L, did: Did, key: PublicKey, epoch: u32) -> Result<(), L::Error> {
+    let mut trusted = TrustedOf(did).get(ledger)?.unwrap_or_default();
+    trusted.entrant = Some((key, epoch));
+    TrustedOf(did).put(ledger, &trusted);
+    Ok(())
 }
 
 /// Whether devices may need vouching for `epoch`. An audit cannot see in which one a group was founded, so that of a group
@@ -130,7 +151,7 @@ pub fn is_unvouched<L: Ledger>(
         return Ok(false);
     }
     let trusted = TrustedOf(did).get(ledger)?.unwrap_or_default();
-    Ok((trusted.only(whole_since)).is_some_and(|it| !it.contains(&key)))
+    Ok((trusted.only_in(&lineage(ledger)?, whole_since)).is_some_and(|it| !it.contains(&key)))
 }
 
 /// A seal is about to begin, so trust stays with the epoch that the group had reached.
@@ -144,13 +165,6 @@ pub(super) fn begin<L: Ledger>(
         // A group that seemed to be founded in this epoch has proved to be older.
         let reached = Some(lineage.epoch_at(Seq::MAX)).filter(|it| *it < epoch);
         AllTrusted.put(ledger, &reached.unwrap_or(1));
-    }
-    // So its founding was no new edit.
-    if rules >= VOUCHERS_SINCE_RULES
-        && lineage.founded == epoch
-        && let Some(founder) = ledger.page(PageKey::member(0))?.member(0).map(|it| it.did)
-    {
-        TrustedOf(founder).put(ledger, &Trusted::default());
     }
     Ok(())
 }
@@ -186,14 +200,20 @@ pub(in crate::rules) fn note<L: Ledger>(
         return Ok(());
     }
     if rules >= VOUCHERS_SINCE_RULES && entry.seal_step().is_none() {
-        return trust(ledger, entry.author, &[key], epoch);
+        return match lineage.latest() {
+            Some(_) => trust(ledger, entry.author, &[key], epoch),
+            None => enter(ledger, entry.author, key, epoch),
+        };
     }
     if members.is_empty() {
         AllTrusted.put(ledger, &epoch);
     }
     for &did in members {
-        let (all, devices) = (epoch, Vec::new());
-        TrustedOf(did).put(ledger, &Trusted { all, devices });
+        let all = Trusted {
+            all: epoch,
+            ..Trusted::default()
+        };
+        TrustedOf(did).put(ledger, &all);
     }
     Ok(())
 }
