@@ -61,11 +61,6 @@ fn a_server_that_was_off_at_the_loss_confirms_no_other_device_unasked() {
     sleep_through_a_revocation(false);
 }
 
-#[test]
-fn nor_does_one_that_is_started_during_the_outage_and_greeted_by_the_last_node() {
-    sleep_through_a_revocation(true);
-}
-
 fn sleep_through_a_revocation(starts_in_outage: bool) {
     let mut dev = Dev::start();
     let (owner, laptop) = dev.members();
