@@ -3,8 +3,8 @@
 import { all, on, one } from "./dom.js";
 import { adjust, isShown, place } from "./place.js";
 
-/** The timelines in which the member has begun on the unread posts. @type {WeakSet<Element>} */
-const begun = new WeakSet();
+/** The last post that each timeline had when the member was going through its unread ones. @type {WeakMap<Element, number>} */
+const begun = new WeakMap();
 
 export function handleReading() {
   on("scroll", ".timeline", noteReading);
@@ -40,10 +40,11 @@ function readInChannel() {
   const [next, edges] = [Math.max(mark, said), timeline.getBoundingClientRect()];
   const posts = all(".post[data-index]", timeline).filter((it) => Number(it.dataset.index) >= next);
   if (document.hidden || Number(posts[0]?.dataset.index) !== next) return untaken;
-  if (isInSight(posts[0], edges)) begun.add(timeline);
   // One step of scrolling can carry that post past the top edge.
   const isNear = posts[0].getBoundingClientRect().bottom > edges.top - edges.height;
-  if (!begun.has(timeline) || !isNear) return untaken;
+  const goesOn = isNear && next <= (begun.get(timeline) ?? -1);
+  if (!goesOn && !isInSight(posts[0], edges)) return untaken;
+  begun.set(timeline, Number(posts.at(-1)?.dataset.index));
   const end = posts.findIndex(
     (it) => it.getBoundingClientRect().bottom > edges.bottom + 1 || one(".loading", it),
   );

@@ -98,3 +98,14 @@ test("a name is completed past its space", async () => {
   await ash.box.press("Enter");
   await ash.until("or @Birch", "saved");
 });
+
+test("empty cells stay cells, and a sentence about fences opens none", async () => {
+  const { group, birch } = await together();
+  await dev.a.postAll(group, [
+    "|a|b|c|\n|-|-|-|\n|4||6|",
+    "use ``` for code:\n```\ncone = 6\n```\nlike that",
+  ]);
+  await birch.sees("like that");
+  assert.deepEqual(await birch.page.locator("#main td").allTextContents(), ["4", "", "6"]);
+  assert.deepEqual(await birch.page.locator("#main pre").allTextContents(), ["cone = 6\n"]);
+});

@@ -279,3 +279,28 @@ test("what an open channel catches up on stays unread, unless it fits", async ()
   await birch.sees("2 members");
   await birch.badge("13");
 });
+
+test("what comes while a tab is hidden stays unread, though an earlier backlog was read", async () => {
+  const { group, tab } = await behind(["just one"]);
+  await tab.enter(group);
+  await tab.badge("");
+  /** @param {boolean} hidden */
+  const setHidden = (hidden) =>
+    tab.page.evaluate((hidden) => {
+      const states = { hidden, visibilityState: hidden ? "hidden" : "visible" };
+      for (const [key, value] of Object.entries(states))
+        Object.defineProperty(document, key, { value, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }, hidden);
+  await setHidden(true);
+  // Only a page that is made after that has this.
+  await dev.a.run("name", group, "Ash Lee");
+  await tab.sees("Ash Lee");
+  await dev.a.postAll(group, chatter(8, "a\n\ntall\n\npost"));
+  await tab.badge("8");
+  await setHidden(false);
+  await tab.page.locator(".timeline[data-unread]").waitFor();
+  await tab.press("Members");
+  await tab.sees("2 members");
+  await tab.badge("8");
+});

@@ -175,3 +175,21 @@ fn a_fresh_count_of_unread_posts_is_that_of_its_number() {
         assert_eq!(i64::from(answer.channels[0].posts), due, "{answer:?}");
     }
 }
+
+#[test]
+fn what_comes_while_a_browser_sleeps_stays_unread() {
+    let dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &a.found_with(&[&b]);
+    a.post(group, "a question");
+    let (mut tab, place) = (Tab::open(&a), format!("group={group}"));
+    eventually("it is shown", || {
+        let (_, page) = tab.look(&place);
+        page.contains("a question") && !page.contains("Stale.")
+    });
+    // The sleep is the trigger, and a longer one does as well.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    b.post(group, "an answer");
+    assert_eq!(a.texts(group), ["a question", "an answer"]);
+    assert!(tab.look(&place).1.contains("data-unread=\"1\""));
+}

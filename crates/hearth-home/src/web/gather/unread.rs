@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hearth_client::View;
+use hearth_client::{View, now_ms};
 use hearth_core::page::{Core, HiddenAuthor, Seal, Wrapper};
 use hearth_core::{ChannelNo, Did, EditId, GroupId, PageKey, PostAt, Seq, Within};
 use parking_lot::Mutex;
@@ -38,6 +38,9 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 const PAGES: usize = 512;
 /// How many that its mentions lack are asked for at a time, in each channel.
 const LACKING_PAGES: usize = 96;
+
+/// A page that is awake is rendered every second. After this long without, what came meanwhile is a backlog.
+const ABSENCE_MS: u64 = 4000;
 
 type Channel = (GroupId, ChannelNo);
 
@@ -132,8 +135,8 @@ struct Stay {
     of: (Channel, u32),
     /// Its mark when it was opened, if there was anything after that.
     first_new: Option<u32>,
-    /// How many posts it had at the last rendering, unless that was stale.
-    count: Option<u32>,
+    /// When the last rendering was and how many posts it had, unless it was stale.
+    last: Option<(u64, u32)>,
     /// Whether some were left unread then.
     is_behind: bool,
     /// Whether the last rendering read to the end. The next does too, however fast posts come.
@@ -228,7 +231,7 @@ impl Reading {
         let mut stay = stay.unwrap_or(Stay {
             of: (channel, epoch),
             first_new: mark.filter(|&mark| mark < count),
-            count: None,
+            last: None,
             is_behind: false,
             keeps_up: false,
         });
@@ -247,9 +250,11 @@ impl Reading {
                 && view.marked(at).ok().flatten().is_none_or(counts)
         };
         let next = (mark.unwrap_or(0)..count).find(is_new);
-        let has_caught_up = next.is_none_or(|it| stay.count.is_some_and(|last| it >= last));
-        stay.keeps_up = at_end && !is_stale && (stay.keeps_up || has_caught_up);
-        stay.count = (!is_stale).then_some(count);
+        let last = (stay.last).filter(|(at_ms, _)| now_ms().abs_diff(*at_ms) < ABSENCE_MS);
+        let has_caught_up =
+            next.is_none_or(|it| last.is_some_and(|(_, count)| stay.keeps_up || it >= count));
+        stay.keeps_up = at_end && !is_stale && has_caught_up;
+        stay.last = (!is_stale).then_some((now_ms(), count));
         if stay.keeps_up {
             state.pass(view, channel, count);
         }

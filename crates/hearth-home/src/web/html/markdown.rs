@@ -51,7 +51,7 @@ impl<'a> Extract<'a> {
 }
 
 pub(in crate::web) fn markdown(places: &impl Places, Extract { text, is_cut }: Extract) -> Markup {
-    let masked = spaced(&mask(text));
+    let masked = spaced(&mask(text, is_cut));
     let mut literal = 0;
     let safe = spoilers::mark(events(&masked), is_cut)
         .into_iter()
@@ -76,7 +76,7 @@ pub(in crate::web) fn markdown(places: &impl Places, Extract { text, is_cut }: E
 
 /// A text on one line, without its markup or its spoilers.
 pub(in crate::web) fn plain(Extract { text, is_cut }: Extract) -> String {
-    let masked = spaced(&mask(text));
+    let masked = spaced(&mask(text, is_cut));
     let mut is_hidden = false;
     let words = spoilers::mark(events(&masked), is_cut)
         .into_iter()
@@ -136,7 +136,7 @@ pub(in crate::web) fn own_prose(text: &str) -> String {
     reason = "the ranges come from parsing the same text"
 )]
 fn prose_outside(text: &str, change: impl Fn(&Event) -> i32) -> String {
-    let (masked, mut words, mut literal) = (spaced(&mask(text)), String::new(), 0);
+    let (masked, mut words, mut literal) = (spaced(&mask(text, false)), String::new(), 0);
     for event in events(&masked) {
         literal += change(&event);
         match &event {
@@ -444,6 +444,7 @@ mod tests {
         for (text, blocks) in [
             ("a ```rust\nb\n```\nc ```\nd\n```", 2),
             ("a ```b``` c\n```\nd ``` e\n```", 1),
+            ("type ```\nlike so:\n```\na\n```", 1),
             ("> ```\n> a\n> ```\nb", 1),
         ] {
             let html = markdown(text).0;
@@ -648,7 +649,7 @@ mod tests {
     #[test]
     fn a_long_word_of_dots_is_shown() {
         let text = "a._".repeat(1 << 20) + "/";
-        assert_eq!(mask(&text).len(), text.len());
+        assert_eq!(mask(&text, false).len(), text.len());
     }
 
     #[test]

@@ -38,7 +38,7 @@ pub(super) fn addresses(text: &str) -> impl Iterator<Item = Range<usize>> {
     clippy::string_slice,
     reason = "the places were found in the same text"
 )]
-pub(super) fn mask(text: &str) -> String {
+pub(super) fn mask(text: &str, is_cut: bool) -> String {
     // The parser can take a line that begins with a carriage return for a blank one.
     let text = &text.replace("\r\n", "\n").replace('\r', "\n");
     let mut addresses = addresses(text)
@@ -50,7 +50,7 @@ pub(super) fn mask(text: &str) -> String {
             start + path..start + link.trim_end_matches(closer).len()
         })
         .peekable();
-    let (escapes, mut spoilers) = (escapes(text), spoilers(text).into_iter().peekable());
+    let (escapes, mut spoilers) = (escapes(text), spoilers(text, is_cut).into_iter().peekable());
     let masked = text.char_indices().map(|(at, sign)| {
         while addresses.next_if(|address| address.end <= at).is_some() {}
         while spoilers.next_if(|spoiler| spoiler.end <= at).is_some() {}
@@ -72,12 +72,12 @@ pub(super) fn mask(text: &str) -> String {
     masked.collect()
 }
 
-/// Where a line seems to have a spoiler, with its bars. One that the text's end cuts short counts too.
+/// Where a line seems to have a spoiler, with its bars. If the text `is_cut`, one that is open at its end counts too.
 #[expect(
     clippy::string_slice,
     reason = "the places were found in the same text"
 )]
-fn spoilers(text: &str) -> Vec<Range<usize>> {
+fn spoilers(text: &str, is_cut: bool) -> Vec<Range<usize>> {
     let (mut found, mut open) = (Vec::new(), None);
     let is_gap = |it: char| it.is_whitespace() || it == '|';
     for (at, sign) in text.match_indices(['|', '\n']) {
@@ -92,7 +92,7 @@ fn spoilers(text: &str) -> Vec<Range<usize>> {
             _ => {}
         }
     }
-    found.extend(open.map(|start| start..text.len()));
+    found.extend(open.filter(|_| is_cut).map(|start| start..text.len()));
     found
 }
 

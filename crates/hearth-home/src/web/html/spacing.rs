@@ -9,7 +9,8 @@ pub(super) fn spaced(masked: &str) -> String {
     after_tables(&before_fences(masked))
 }
 
-/// A fence that ends a block at the start of a line may have opened it in the middle of one.
+/// A fence that ends a block at the start of a line may have opened it in the middle of one. It has not if that would
+/// leave a block open, as when a sentence only speaks of fences.
 fn before_fences(text: &str) -> String {
     let (mut pieces, mut is_inside) = (text.split(FENCE).peekable(), false);
     let mut spaced = String::from(pieces.next().unwrap_or_default());
@@ -22,13 +23,14 @@ fn before_fences(text: &str) -> String {
     while let Some(piece) = pieces.next() {
         let is_closed = piece.ends_with('\n') && pieces.peek().is_some();
         let may_open = !is_first && !is_inside && !ends_span;
-        let opens = may_open && is_closed && !piece.starts_with('`');
+        let language = piece.lines().next().unwrap_or_default().trim_end();
+        let opens = may_open && is_closed && !language.contains([' ', '`']);
         ends_span = may_open && !piece.contains('\n');
         spaced.extend([if opens { "\n" } else { "" }, FENCE, piece]);
         is_inside ^= is_first || opens;
         is_first = piece.contains('\n') && begins_line(piece);
     }
-    spaced
+    if is_inside { text.into() } else { spaced }
 }
 
 /// A line with no bar ends a table, and is no row of it.
