@@ -7,4 +7,4 @@
 - **Not chosen.** Letting the node execute the new program by itself. After its next crash the host would start the old one on a converted folder.
 - **Tests.** `hosting::supervising::a_part_that_stops_before_the_upgrade_starts_again_with_the_program_that_ran` and `an_upgrade_restarts_every_part_with_the_program_that_the_link_now_names`.
 - **Cost.** An upgrade closes the HTTPS port for a moment.
-- **Left.** Other systems than Linux still start children by the path. The upgrade's check does not cover the host's own options.
+- **Left.** Other systems than Linux still start children by the path.

@@ -18,7 +18,7 @@ mod removals;
 mod replaced;
 pub(crate) mod upgrading;
 
-pub use self::upgrading::{PARENT_UPGRADES, UPGRADE_CODE};
+pub use self::upgrading::{PARENT_CHECKS, PARENT_UPGRADES, UPGRADE_CODE};
 
 /// Nodes or shards, as the operator is told them.
 fn list(items: impl IntoIterator<Item: ToString>) -> String {

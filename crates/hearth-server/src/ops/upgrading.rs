@@ -13,7 +13,7 @@ use std::ffi::OsString;
 use std::fmt;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -35,8 +35,10 @@ use crate::ops::list;
 use crate::{Config, api};
 
 /// A variable that tells a node to exit with [`UPGRADE_CODE`] when it is to restart. Its parent then becomes the
-/// installed program, so that all which that runs is of one release.
+/// installed program, so that all which that runs is of one release. It holds the parent's arguments, as JSON.
 pub const PARENT_UPGRADES: &str = "HEARTH_PARENT_UPGRADES";
+/// A variable that tells the installed program only to check that it could run as that parent.
+pub const PARENT_CHECKS: &str = "HEARTH_PARENT_CHECKS";
 /// The exit code of such a node.
 pub const UPGRADE_CODE: i32 = 75;
 /// How long the installed program gets to check itself.
@@ -120,17 +122,11 @@ impl Program {
         command
     }
 
-    /// The release that is installed, if that could run this node.
-    async fn check(&self) -> Result<Release> {
-        let (mut command, path) = (
-            tokio::process::Command::from(self.command()),
-            self.path.display(),
-        );
+    /// What one of the installed program's checks prints, if it passes.
+    async fn passed(&self, command: Command) -> Result<Output> {
+        let (mut command, path) = (tokio::process::Command::from(command), self.path.display());
         // A node under `hearth host` stops once its input closes, and so would this.
-        command
-            .arg("--check-upgrade")
-            .stdin(Stdio::inherit())
-            .kill_on_drop(true);
+        command.stdin(Stdio::inherit()).kill_on_drop(true);
         let output = (timeout(CHECK_WAIT, command.output()).await)
             .map_err(|_| anyhow!("{path} did not finish its check"))?
             .with_context(|| format!("cannot run {path}"))?;
@@ -141,12 +137,26 @@ impl Program {
             output.status,
             said.trim()
         );
+        Ok(output)
+    }
+
+    /// The release that is installed, if that could run this node, and any parent that restarts with it.
+    async fn check(&self) -> Result<Release> {
+        let (mut command, path) = (self.command(), self.path.display());
+        command.arg("--check-upgrade");
+        let output = self.passed(command).await?;
         let Checked { release, listens } = serde_json::from_slice(&output.stdout)
             .with_context(|| format!("{path} does not say which release it is"))?;
         ensure!(
             release.format >= crate::format::FORMAT,
             "{path} is {release}, which cannot read this node's data"
         );
+        if let Ok(args) = std::env::var(PARENT_UPGRADES) {
+            let mut parent = Command::new(&self.path);
+            parent.args(serde_json::from_str::<Vec<OsString>>(&args)?);
+            parent.env(PARENT_CHECKS, "1");
+            self.passed(parent).await?;
+        }
         for mut address in listens {
             if self.ports.contains(&address.port()) {
                 address.set_port(0);

@@ -46,7 +46,9 @@ pub(super) fn installed_program() -> OsString {
 /// This program's `subcommand`. It logs where this process does.
 pub(super) fn command(subcommand: &str) -> Result<Command> {
     let mut command = Command::new(running_program()?);
-    command.arg0(installed_program()).env(PARENT_UPGRADES, "1");
+    let own_args = Vec::from_iter(std::env::args_os().skip(1));
+    command.arg0(installed_program());
+    command.env(PARENT_UPGRADES, serde_json::to_string(&own_args)?);
     command.arg(subcommand).stdout(Stdio::null());
     for name in NOT_INHERITED {
         command.env_remove(name);

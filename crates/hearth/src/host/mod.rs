@@ -33,6 +33,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
 use hearth_server::Tls;
+use hearth_server::ops::PARENT_CHECKS;
 use hearth_server::ops::cluster::Addresses;
 use tokio::task::spawn_blocking;
 
@@ -130,11 +131,12 @@ impl HostArgs {
         }
         let acme = |url| Acme::new(url, self.acme_ca.as_deref(), &self.domain, &folder);
         let acme = self.acme.as_ref().map(acme).transpose()?;
-        let _lock = claim(&folder).with_context(|| format!("cannot use {}", folder.display()))?;
+        // An upgrade checks all that it can while the old program still has the folder and the ports.
+        let only_checks = std::env::var_os(PARENT_CHECKS).is_some();
+        let lock = (!only_checks).then(|| claim(&folder)).transpose();
+        let _lock = lock.with_context(|| format!("cannot use {}", folder.display()))?;
         let known = Community::load(&folder)?;
-        let node = Node::open(&folder, self.node.as_ref(), &self.domain, known.is_some()).await?;
-        let listen = self.listen.unwrap_or_else(|| self.domain.listen());
-        let proxy = Proxy::bind(listen, node.config(), socket, certificates.clone())?;
+        let node = Node::read(&folder, self.node.as_ref(), &self.domain, known.is_some())?;
 
         let mut home_command = child::command("home")?;
         home_command.arg("--home").arg(&home_folder);
@@ -146,6 +148,13 @@ impl HostArgs {
         (parser.try_get_matches_from(words.chain(home_command.as_std().get_args()))).map_err(
             |error| anyhow!("the personal server does not take the options after `--`: {error}"),
         )?;
+        if only_checks {
+            return Ok(Ending::Stop);
+        }
+
+        node.take_place(known.is_some()).await?;
+        let listen = self.listen.unwrap_or_else(|| self.domain.listen());
+        let proxy = Proxy::bind(listen, node.config(), socket, certificates.clone())?;
         let mut home = Child::new("the personal server", home_command);
         let mut server = Child::new("the node", node.command()?);
 

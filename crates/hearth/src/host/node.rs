@@ -36,8 +36,8 @@ pub(super) struct Node {
 }
 
 impl Node {
-    /// Reads the node's settings if it has any yet, and gives it these addresses.
-    pub(super) async fn open(
+    /// Reads the node's settings if it has any yet, and gives it these addresses. It changes nothing.
+    pub(super) fn read(
         folder: &Path,
         addresses: Option<&Addresses>,
         domain: &Domain,
@@ -61,7 +61,7 @@ impl Node {
         );
         let stored = path.exists().then(|| Config::load(&path)).transpose()?;
         let number = stored.as_ref().map_or(Ok(FIRST), number_of)?;
-        let mut config = stored.clone().unwrap_or_default();
+        let mut config = stored.unwrap_or_default();
         if let Some(given) = addresses {
             ensure!(
                 given.zone.is_empty() && given.url.is_none(),
@@ -92,6 +92,17 @@ impl Node {
                 .all(|it| it.port() != 0),
             "the node needs ports that last; give others than 0 with --node"
         );
+        Ok(Self {
+            folder: folder.into(),
+            domain: domain.clone(),
+            config,
+            number,
+        })
+    }
+
+    /// Makes sure that its port is free, and stores its addresses if they have changed.
+    pub(super) async fn take_place(&self, was_founded: bool) -> Result<()> {
+        let (config, path) = (&self.config, config_file(&self.folder));
         // A new personal server would take whichever host answers there for its own.
         let since = Instant::now();
         while let Err(error) = TcpListener::bind(config.listen) {
@@ -102,15 +113,10 @@ impl Node {
             );
             tokio::time::sleep(PORT_PATIENCE / 200).await;
         }
-        if stored.is_some_and(|it| it != config) {
-            save(&config, &path)?;
+        if path.exists() && Config::load(&path)? != *config {
+            save(config, &path)?;
         }
-        Ok(Self {
-            folder: folder.into(),
-            domain: domain.clone(),
-            config,
-            number,
-        })
+        Ok(())
     }
 
     pub(super) fn config(&self) -> &Config {

@@ -72,13 +72,29 @@ fn an_upgrade_restarts_every_part_with_the_program_that_the_link_now_names() {
     let upgraded = community.operate(&["upgrade"]);
     assert_eq!(upgraded.code, 0, "{upgraded:?}");
     let runs = community.runs();
-    assert!(runs.lines().any(|it| it.starts_with("host ")), "{runs}");
+    // Once for its check, and once for good.
+    let hosts = runs.lines().filter(|it| it.starts_with("host "));
+    assert_eq!(hosts.count(), 2, "{runs}");
     assert!(!old.into_iter().any(is_ours));
     eventually("it is ready again", || {
         community.said().matches("ready: ").count() == 2
     });
     member.post(GROUP, "upgraded");
     community.outlasts_the_death_of_each_part();
+}
+
+#[test]
+fn an_upgrade_changes_nothing_if_the_host_could_not_start_again() {
+    let mut community = Community::new();
+    community.start();
+    let node = community.child("server");
+    fs::write(community.path("key.pem"), "").unwrap();
+    for command in [&["upgrade", "--check"][..], &["upgrade"]] {
+        let ran = community.operate(command);
+        assert!(ran.code == 1 && ran.err.contains("key.pem"), "{ran:?}");
+    }
+    assert_eq!(community.child("server"), node);
+    community.newcomer("Birch").post(GROUP, "it goes on");
 }
 
 #[test]
