@@ -61,7 +61,7 @@ def check_one(facts: Facts, asked: Summaries, summary: Map) -> None:
     own = [entry.seq for entry in entries if concerns(entry, asked.members)]
     expect(Promise.RETRACTION, summary.get("own", []) == own, own)
 
-    others = {entry.seq for entry in entries if "retract" in entry.effect} - set(own)
+    others = {it.seq for it in entries if it.effect.keys() & {"retract", "revokeKey"}} - set(own)
     drawn = sorted(seq for seq in others if seq % asked.share == asked.lot % asked.share)
     expect(Promise.VIEWS, summary.get("witness", []) == drawn, drawn)
 
