@@ -30,7 +30,7 @@ At first any greeting in the old epoch was enough. A model that reviewed it star
 |---|---|
 | In a public group nobody could prove a revocation. | [Witnesses bring it back](bugs/lost-revocation-has-no-witness.md). To list it as a closing would have had every member fetch it, and one passer-by's lost revocation would have held the seal. A witness puts it in force, and holds up nothing. |
 | The stolen device fetched its member's own texts. | [The reply leaves them out](bugs/stolen-device-fetches-own-texts.md). The second call that we had thought necessary was not: an uploader already asks `keepTexts` when a reply shows no text. |
-| It was trusted where another device founded or joined later. | [Only the signing device is trusted](bugs/stolen-device-trusted-in-later-groups.md). |
+| It was trusted where another device founded or joined later. | [Trusting only the signing device was built, and undone](bugs/stolen-device-trusted-in-later-groups.md). |
 | A restored server synced with it, if the member had only public groups. | [Every group now says which devices it trusts](bugs/restored-server-syncs-in-public-groups.md). |
 | A restored server with the root key vouches for itself, though its own key may be revoked. | Nothing, since it lets no thief in. A root key reaches a folder only when its member is made there, together with that device's key. Whoever has copied that device's key has the root key too, and needs no vouching. |
 

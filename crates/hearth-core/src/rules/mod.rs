@@ -203,7 +203,7 @@ fn admit_edit<L: Ledger>(
             if rules >= SIGHT_SINCE_RULES {
                 sight::note(ledger, &entry, signer.key)?;
             }
-            seal::vouching::note(ledger, (&entry, signer.key), is_new, rules)?;
+            seal::vouching::note(ledger, &entry, is_new, rules)?;
             if is_new {
                 manage::note(ledger, (id, signer.key), &edit.action)?;
             }

@@ -57,7 +57,7 @@ fn no_device_vouches_for_itself() {
 }
 
 #[test]
-fn a_new_join_trusts_only_the_device_that_signed_it_and_a_returning_one_none() {
+fn a_new_join_needs_no_vouching_and_a_returning_one_does() {
     let mut host = Host::new();
     let mut lost = host.keep("dan", JOIN);
     host.restore();
@@ -65,7 +65,7 @@ fn a_new_join_trusts_only_the_device_that_signed_it_and_a_returning_one_none() {
     host.keep("eve", JOIN);
     assert_eq!(
         (host.trusted("dan"), host.trusted("eve")),
-        (Some(vec![]), Some(vec![public("eve")]))
+        (Some(vec![]), None)
     );
 }
 

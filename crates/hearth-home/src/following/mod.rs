@@ -190,7 +190,6 @@ impl Link {
         seat.forgotten = seat.is_forgotten();
         if to == Standing::Active {
             self.review_channels(group, None);
-            self.vouch_on_joining(group, member);
         }
         let standing = Some(to);
         self.notes.push(Note::Membership(Membership {

@@ -90,16 +90,6 @@ impl Link {
         }
     }
 
-    /// After a loss, a group trusts only the device by which a member has come, until it has the word for their others.
-    pub(crate) fn vouch_on_joining(&mut self, group: GroupId, member: Did) {
-        if self.host.epoch > Some(1)
-            && !group.is_channel()
-            && !self.returns.is_busy((group, member))
-        {
-            self.returns.joined.push((group, member));
-        }
-    }
-
     /// Ends the admission of the members here whom an entry lists as put out or revoked, or may put in doubt.
     pub(crate) fn heed_missing(&mut self, group: GroupId, entry: &Entry, epoch: u32) {
         let core = self.connection.peek().view(group).and_then(|it| it.core());

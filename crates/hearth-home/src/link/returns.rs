@@ -26,8 +26,6 @@ pub(crate) struct Returns {
     pub(crate) wordless: HashSet<Did>,
     /// The pairs whose report waits for the member's word that they have repeated the bans which a backup lacks.
     pub(crate) unconfirmed: HashSet<Pair>,
-    /// Those that have just begun. Each is due for a round if its member's root key is here.
-    pub(crate) joined: Vec<Pair>,
 }
 
 #[derive(Default)]

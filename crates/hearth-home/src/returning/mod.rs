@@ -135,11 +135,8 @@ impl Returner {
         let turns = Arc::new(Semaphore::new(AT_ONCE));
         loop {
             let (changed, settled) = (self.link.changed.notified(), self.link.settled.notified());
-            let mut joined = std::mem::take(&mut self.link.lock().returns.joined);
-            joined.retain(|(_, did)| did.root_key().is_ok_and(|it| self.keys.has(it)));
             let (due, epoch, next) = {
                 let mut link = self.link.lock();
-                joined.into_iter().for_each(|it| link.returns.hurry(it));
                 let is_online = link.trouble().is_none();
                 let due = if is_online {
                     link.returns.take_due()

@@ -100,9 +100,7 @@ impl<'a> Loss<'a> {
             return Ok(None);
         }
         let trusted = self.group.memo(&TrustedOf(did)).map_err(unreadable)?;
-        Ok(trusted
-            .unwrap_or_default()
-            .only_in(&self.lineage, self.epoch))
+        Ok(trusted.unwrap_or_default().only(self.epoch))
     }
 
     /// The rank of the owner, or of someone who has a role.

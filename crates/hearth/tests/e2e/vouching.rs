@@ -161,37 +161,6 @@ fn a_witness_brings_back_a_revocation_in_a_public_group() {
 }
 
 #[test]
-fn a_stolen_device_is_not_trusted_where_another_founds_or_joins_after_the_loss() {
-    let mut dev = Dev::start();
-    let (owner, laptop) = dev.members();
-    let (old, phrase) = (&owner.found_with(&[&laptop]), phrase_of(&laptop));
-    let joined = &owner.found_private_with(&[]);
-    let [stolen, phone] = lose_a_revocation(&mut dev, old, |dev| dev.kill("home-a"));
-    dev.lose_all_since_the_backup();
-    ["home-a", "phone", "stolen"]
-        .iter()
-        .for_each(|it| dev.restart(it));
-    until_unsealed(&dev, joined);
-    dev.until_noticed("phone");
-
-    phone.ok(&["join", joined]);
-    let founded = &phone.found_private_with(&[&owner]);
-    for group in [joined, founded] {
-        phone.post(group, "a secret");
-        assert_kept_out(&dev, ("stolen", &stolen), group, "a secret");
-    }
-
-    // The member's word, or the operator's, lets a device into such a group too.
-    let tablet = dev.add_home("tablet").typing(&phrase);
-    tablet.ok(&["account", "recover"]);
-    until_read(&tablet, founded, "a secret");
-    assert_eq!(owner.fresh(&["audit", founded])["sound"], true);
-    dev.waive_devices(founded, &phone);
-    until_read(&stolen, founded, "a secret");
-    assert_eq!(owner.fresh(&["audit", founded])["sound"], true);
-}
-
-#[test]
 fn a_stolen_device_is_not_given_its_members_own_texts_even_if_it_leaves() {
     let mut dev = Dev::start();
     let (owner, laptop) = dev.members();
@@ -224,23 +193,4 @@ fn a_stolen_device_is_not_given_its_members_own_texts_even_if_it_leaves() {
         tablet.run(&["account", "recover"]);
         tablet.run(&["records"]).out.contains("a secret")
     });
-}
-
-#[test]
-fn a_server_confirms_the_other_devices_in_a_public_group_that_it_joins_before_that_goes_private() {
-    let mut dev = Dev::start();
-    let (owner, laptop) = dev.members();
-    let phone = dev.add_paired(&laptop, "phone");
-    dev.back_up_host();
-    dev.lose_all_since_the_backup();
-    ["home-a", "home-b", "phone"]
-        .iter()
-        .for_each(|it| dev.until_noticed(it));
-    let group = &owner.found_with(&[&laptop]);
-    eventually("the phone's word is in the log", || {
-        laptop.fresh(&["group", "show", group])["seq"].as_u64() > Some(3)
-    });
-    owner.ok(&["group", "set", group, "--public", "false"]);
-    owner.post(group, "members only");
-    until_read(&phone, group, "members only");
 }

@@ -6,7 +6,7 @@ use crate::page::{Awaited, Seal, SealStep, Waiver, Waivers};
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Decided, Ledger, Memo, returning};
 use crate::{
-    Closes, Closings, EditId, Effect, NamedClosing, Place, PublicKey, Reason, Seq, Signed, Warrant,
+    Closes, Closings, EditId, Effect, NamedClosing, Place, PublicKey, Reason, Signed, Warrant,
     limits,
 };
 
@@ -142,10 +142,9 @@ impl<L: Ledger> Case<'_, L> {
             Reason::NotPermitted,
         )?;
         // Devices need vouching for long after the seal has gone.
-        let lineage = lineage(self.ledger).map_err(Halt::Storage)?;
-        let frees = self.rules >= vouching::SINCE_RULES
-            && vouching::may_have_reached(&lineage, epoch, self.rules)
-            && lineage.epoch_at(Seq::MAX) <= epoch;
+        let since = lineage(self.ledger).map_err(Halt::Storage)?.latest();
+        let frees =
+            self.rules >= vouching::SINCE_RULES && since.is_some_and(|it| it.epoch == epoch);
         let seal = self.core()?.seal.clone().filter(|it| it.epoch == epoch);
         let is_doubted = seal.as_ref().is_some_and(|it| it.doubts(did, key));
         ensure(is_operator || !is_doubted, Reason::NotPermitted)?;

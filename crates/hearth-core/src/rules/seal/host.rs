@@ -120,7 +120,6 @@ pub fn after_run<L: Ledger>(
         let mut lineage = lineage(ledger)?;
         lineage.founded = epoch;
         LineageOf.put(ledger, &lineage);
-        vouching::found(ledger, run, epoch, rules)?;
     }
     let Some(seal) = state(ledger)? else {
         return Ok(None);

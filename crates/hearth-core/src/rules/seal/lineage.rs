@@ -88,10 +88,6 @@ impl Lineage {
         (self.seals.get(next)).map_or(place.seq, |next| next.seq.min(place.seq))
     }
 
-    pub(super) fn has_seal_of(&self, epoch: u32) -> bool {
-        self.seals.iter().any(|it| it.epoch == epoch)
-    }
-
     pub(super) fn has_reached(&self, epoch: u32) -> bool {
         self.latest().is_some_and(|it| it.epoch >= epoch)
     }

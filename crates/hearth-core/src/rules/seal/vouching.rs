@@ -2,7 +2,8 @@
 //!
 //! Any device may be a stolen one whose revocation was lost, and its member may stay away for long after the
 //! seal has gone. So a device is trusted only as of the epoch for which its root key, which cannot be revoked, has
-//! vouched for it, or if it signed the new edit by which the group first heard of its member. The operator can waive that.
+//! vouched for it. All of a member's devices are trusted if the group first hears of that member by a new edit of
+//! theirs, or once the operator waives them.
 //!
 //! Nodes judge a private group's readers by this record. The rules hold back what an [unvouched](is_unvouched) device
 //! writes where it may not read, and its use of any power. That only makes edits wait, so an audit need not know of it.
@@ -14,12 +15,11 @@ use super::{Lineage, lineage};
 use crate::page::SealStep;
 use crate::rules::decide::{Case, Halt, Ruling, ensure};
 use crate::rules::{Ledger, Memo};
-use crate::{Action, Class, Did, Effect, Entry, OpenRun, PublicKey, Reason, Seq, Wait, limits};
+use crate::{Action, Class, Did, Effect, Entry, PublicKey, Reason, Seq, Wait, limits};
 
 /// The first version of the rules in which devices need vouching.
 pub const SINCE_RULES: u16 = 7;
-/// The first in which that holds for a device's word on a void proof, for the rest of a profile that it closes, and for
-/// the other devices of someone who founds or joins after the loss.
+/// The first in which that holds for a device's word on a void proof, and for the rest of a profile that it closes.
 pub(in crate::rules) const VOUCHERS_SINCE_RULES: u16 = 8;
 
 /// How an edit waits for its device to be vouched for.
@@ -53,10 +53,6 @@ pub struct Trusted {
     all: u32,
     /// That of each one that was vouched for, oldest first.
     devices: Vec<(PublicKey, u32)>,
-    /// The one by which they came to a group that was founded in that epoch. A seal of the same epoch shows that the group is
-    /// older, so that their coming may have been no new edit.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    entrant: Option<(PublicKey, u32)>,
 }
 
 impl Trusted {
@@ -64,17 +60,6 @@ impl Trusted {
     pub fn only(&self, epoch: u32) -> Option<Vec<PublicKey>> {
         let vouched = self.devices.iter().filter(|it| it.1 >= epoch);
         (self.all < epoch).then(|| vouched.map(|it| it.0).collect())
-    }
-
-    /// The same with the device by which they came, if that still counts in a group with this `lineage`.
-    pub fn only_in(&self, lineage: &Lineage, epoch: u32) -> Option<Vec<PublicKey>> {
-        let mut keys = self.only(epoch)?;
-        let counts = |&(key, of): &(PublicKey, u32)| {
-            of >= epoch && !lineage.has_seal_of(of) && !keys.contains(&key)
-        };
-        let entrant = self.entrant.filter(counts);
-        keys.extend(entrant.map(|it| it.0));
-        Some(keys)
     }
 }
 
@@ -97,40 +82,6 @@ fn trust<L: Ledger>(
     Ok(())
 }
 
-/// A group has been founded in `epoch`, after a loss. Its founder's other devices may be stolen ones.
-pub(super) fn found<L: Ledger>(
-    ledger: &mut L,
-    run: &OpenRun,
-    epoch: u32,
-    rules: u16,
-) -> Result<(), L::Error> {
-    if rules < VOUCHERS_SINCE_RULES || run.group.is_channel() {
-        return Ok(());
-    }
-    AllTrusted.put(ledger, &1);
-    enter(ledger, run.run.author, run.run.key, epoch)
-}
-
-/// Trusts the device by which a member has come to a group that has had no seal.
-fn enter<L: Ledger>(ledger: &mut L, did: Did, key: PublicKey, epoch: u32) -> Result<(), L::Error> {
-    let mut trusted = TrustedOf(did).get(ledger)?.unwrap_or_default();
-    trusted.entrant = Some((key, epoch));
-    TrustedOf(did).put(ledger, &trusted);
-    Ok(())
-}
-
-/// Whether devices may need vouching for `epoch`. An audit cannot see in which one a group was founded, so that of a group
-/// with no seal is any, unless it is known.
-pub(super) fn may_have_reached(lineage: &Lineage, epoch: u32, rules: u16) -> bool {
-    let reached = match (lineage.latest(), lineage.founded) {
-        (Some(seal), _) => seal.epoch,
-        _ if rules < VOUCHERS_SINCE_RULES => return false,
-        (None, 0) => u32::MAX,
-        (None, founded) => founded,
-    };
-    (2..=reached).contains(&epoch)
-}
-
 /// Whether devices need vouching in a group with this [`AllTrusted`], whose shard has lost nothing since the start of
 /// the epoch `whole_since`.
 pub fn is_wary(all_trusted: Option<u32>, lineage: &Lineage, whole_since: u32) -> bool {
@@ -151,7 +102,7 @@ pub fn is_unvouched<L: Ledger>(
         return Ok(false);
     }
     let trusted = TrustedOf(did).get(ledger)?.unwrap_or_default();
-    Ok((trusted.only_in(&lineage(ledger)?, whole_since)).is_some_and(|it| !it.contains(&key)))
+    Ok((trusted.only(whole_since)).is_some_and(|it| !it.contains(&key)))
 }
 
 /// A seal is about to begin, so trust stays with the epoch that the group had reached.
@@ -169,10 +120,10 @@ pub(super) fn begin<L: Ledger>(
     Ok(())
 }
 
-/// Remembers whom an entry trusts. `key` signed its edit, and `is_new` says that this was not taken back after a loss.
+/// Remembers whom an entry trusts. `is_new` says that its edit was not taken back after a loss.
 pub(in crate::rules) fn note<L: Ledger>(
     ledger: &mut L,
-    (entry, key): (&Entry, PublicKey),
+    entry: &Entry,
     is_new: bool,
     rules: u16,
 ) -> Result<(), L::Error> {
@@ -194,26 +145,15 @@ pub(in crate::rules) fn note<L: Ledger>(
         ) if is_new && *did == entry.author => std::slice::from_ref(did),
         _ => return Ok(()),
     };
-    let lineage = lineage(ledger)?;
-    let epoch = lineage.epoch_at(Seq::MAX);
-    if !may_have_reached(&lineage, epoch, rules) {
+    let Some(since) = lineage(ledger)?.latest() else {
         return Ok(());
-    }
-    if rules >= VOUCHERS_SINCE_RULES && entry.seal_step().is_none() {
-        return match lineage.latest() {
-            Some(_) => trust(ledger, entry.author, &[key], epoch),
-            None => enter(ledger, entry.author, key, epoch),
-        };
-    }
+    };
     if members.is_empty() {
-        AllTrusted.put(ledger, &epoch);
+        AllTrusted.put(ledger, &since.epoch);
     }
     for &did in members {
-        let all = Trusted {
-            all: epoch,
-            ..Trusted::default()
-        };
-        TrustedOf(did).put(ledger, &all);
+        let (all, devices) = (since.epoch, Vec::new());
+        TrustedOf(did).put(ledger, &Trusted { all, devices });
     }
     Ok(())
 }
@@ -258,7 +198,7 @@ impl<L: Ledger> Case<'_, L> {
     pub(in crate::rules) fn vouch(&mut self, epoch: u32, keys: &[PublicKey]) -> Ruling<Effect, L> {
         ensure(self.rules >= SINCE_RULES, Reason::NotPermitted)?;
         let (did, key, is_active) = (self.signer.did, self.signer.key, self.is_active()?);
-        let lineage = lineage(self.ledger).map_err(Halt::Storage)?;
+        let since = lineage(self.ledger).map_err(Halt::Storage)?.latest();
         let trusted = TrustedOf(did).get(self.ledger).map_err(Halt::Storage)?;
         let known = trusted.unwrap_or_default().only(epoch);
         // Someone who is out needs a trusted device for their own texts. They can name only that, and only so many.
@@ -269,7 +209,7 @@ impl<L: Ledger> Case<'_, L> {
             self.rules >= VOUCHERS_SINCE_RULES && self.signer.known.member.is_some() && has_room;
         let mut devices = keys.to_vec();
         devices.retain(|it| is_active || is_heard && *it == key);
-        if may_have_reached(&lineage, epoch, self.rules)
+        if since.is_some_and(|it| (2..=it.epoch).contains(&epoch))
             && known.is_some_and(|known| devices.iter().any(|it| !known.contains(it)))
         {
             return Ok(SealStep::Vouched { epoch, devices }.into_effect(self.id));
