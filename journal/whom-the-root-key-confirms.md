@@ -23,6 +23,7 @@ The laptop, the phone and the restored host hold the same bytes in both. So the 
 **How a server knows that it ran.** It must have had the host's fresh list of revoked devices in the old epoch, and a clock that counts sleep must show no gap of 25 s since (`link/vigil.rs`). It asks for that list after each start or sleep. Otherwise it notes for good that it slept through a loss, since a later loss that it does see tells it nothing of the first.
 
 At first any greeting in the old epoch was enough. A model that reviewed it started the laptop during the outage, and the last node greeted it, so the stolen phone was let in. It also found that a sleep which the connection outlasted counted for as long as that connection lived. The list mends both, for two calls at each start.
+Last, it found a laptop that was connected but followed none of its member's groups, and so saw no revocation. Such a member's other devices are not confirmed unasked either.
 
 ## The other gaps
 

@@ -9,8 +9,10 @@
 //! signed it. It yields to a greeting under a newer key, and all is put in doubt once more. A greeting
 //! under the same key cannot lower it: that is how a host looks that has gone back in time.
 
+use std::collections::HashSet;
+
 use hearth_client::View;
-use hearth_core::{Did, EditId, GroupId, Verdict, limits};
+use hearth_core::{Did, EditId, GroupId, Standing, Verdict, limits};
 
 use crate::link::Returns;
 use crate::link::{Link, Note};
@@ -125,6 +127,14 @@ impl Link {
                 );
                 self.host.slept_through_loss = true;
             }
+            let mut unwatched = HashSet::<_>::from_iter(self.devices.keys().copied());
+            for (did, seat) in self.groups.values().flat_map(|it| &it.seats) {
+                if seat.kept && seat.standing == Some(Standing::Active) {
+                    unwatched.remove(did);
+                }
+            }
+            unwatched.extend(&self.host.unwatched_at_loss);
+            self.host.unwatched_at_loss = Vec::from_iter(unwatched);
             let seats = self
                 .groups
                 .values_mut()

@@ -19,6 +19,7 @@ use super::{Pair, Returner};
 use crate::Error;
 use crate::link::Link;
 use crate::store::gaps::{self, Subject};
+use crate::store::settings::Host;
 use crate::store::{members, settings, unmet};
 
 /// The pause before the host is asked again for its list of revoked devices.
@@ -162,10 +163,12 @@ impl Returner {
         epoch: u32,
         keys: Vec<PublicKey>,
     ) -> Result<Vec<PublicKey>, Error> {
-        if self.link.lock().host.slept_through_loss {
+        let (did, this) = (this.author, this.key.public());
+        let could_not_hear =
+            |host: &Host| host.slept_through_loss || host.unwatched_at_loss.contains(&did);
+        if could_not_hear(&self.link.lock().host) {
             return Ok(Vec::new());
         }
-        let (did, this) = (this.author, this.key.public());
         let keep_sound = move |db: &Connection| {
             let (unmet, mut sound) = (unmet::devices(db, &did)?, Vec::new());
             for key in keys {

@@ -41,6 +41,9 @@ pub(crate) struct Host {
     /// Whether they have ever lost data while this server was off or asleep.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) slept_through_loss: bool,
+    /// The members here who were in no group that this server followed at such a loss, and so none that had their revocations.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) unwatched_at_loss: Vec<Did>,
     /// How far their clock is ahead of this machine's.
     pub(crate) skew_ms: i64,
     /// What their greetings are checked against.

@@ -1,6 +1,6 @@
 //! Which of a member's devices are trusted after a loss, and on whose word.
 
-use crate::harness::{Cli, Dev, Fields, eventually};
+use crate::harness::{Cli, Dev, Fields, NODES, eventually};
 use crate::keeping::recovered;
 use crate::keys::add_device;
 use crate::retracted::until_holds_edit;
@@ -61,6 +61,11 @@ fn a_server_that_was_off_at_the_loss_confirms_no_other_device_unasked() {
     sleep_through_a_revocation(false);
 }
 
+#[test]
+fn nor_does_one_that_is_started_during_the_outage_and_greeted_by_the_last_node() {
+    sleep_through_a_revocation(true);
+}
+
 fn sleep_through_a_revocation(starts_in_outage: bool) {
     let mut dev = Dev::start();
     let (owner, laptop) = dev.members();
@@ -79,7 +84,8 @@ fn sleep_through_a_revocation(starts_in_outage: bool) {
     borrowed.ok(&["device", "revoke", &keys[0]]);
     dev.kill("borrowed");
     if starts_in_outage {
-        ["node-2", "node-3"].iter().for_each(|it| dev.kill(it));
+        NODES.iter().for_each(|it| dev.kill(it));
+        dev.restart("node-1");
         dev.restart("home-b");
         eventually("it is greeted", || {
             laptop.ok(&["status"])["connected"] == true
@@ -193,4 +199,25 @@ fn a_stolen_device_is_not_given_its_members_own_texts_even_if_it_leaves() {
         tablet.run(&["account", "recover"]);
         tablet.run(&["records"]).out.contains("a secret")
     });
+}
+
+#[test]
+fn a_server_that_follows_none_of_its_members_groups_confirms_no_other_device_unasked() {
+    let mut dev = Dev::start();
+    let (owner, laptop) = (dev.members().0, dev.add_home("laptop"));
+    let stolen = dev.add_home("stolen");
+    let key = add_device(&laptop, &stolen);
+    let group = &owner.found_private_with(&[&stolen]);
+    let borrowed = recovered(&mut dev, &laptop, "borrowed").typing(&phrase_of(&laptop));
+    dev.back_up_host();
+    ["home-a", "stolen"].iter().for_each(|it| dev.kill(it));
+    borrowed.ok(&["device", "revoke", &key]);
+    dev.kill("borrowed");
+    dev.lose_all_since_the_backup();
+    dev.restart("home-a");
+    until_unsealed(&dev, group);
+    owner.post(group, "a secret");
+    until_read(&laptop, group, "a secret");
+    dev.restart("stolen");
+    assert_kept_out(&dev, ("stolen", &stolen), group, "a secret");
 }
