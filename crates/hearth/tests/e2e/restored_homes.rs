@@ -194,7 +194,8 @@ fn a_restored_server_that_has_caught_up_reports_after_a_later_loss() {
 #[test]
 fn one_whose_member_has_only_a_public_group_and_no_role_trusts_none_either() {
     let mut dev = Dev::start();
-    let (a, b) = dev.members();
+    // The first member owns a group.
+    let (a, b) = (dev.members().0.housemate("ann"), dev.members().1);
     let group = &b.found_with(&[&a]);
     let [stolen, phone] = ["stolen", "phone"].map(|it| dev.add_paired(&a, it));
     let (key, phrase) = (key_of(&stolen), a.ok(&["key", "phrase"]).text("phrase"));
