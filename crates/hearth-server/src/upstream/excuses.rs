@@ -60,8 +60,17 @@ impl Excuses {
         self.is_cut_off() || self.is_recent(group)
     }
 
-    /// Whether its last word on `group` was one.
+    /// Whether its last word on `group` was one. One that is cut off is asked about no group, and so names none.
     pub(super) fn stands(&self, group: &GroupId) -> bool {
-        (self.groups.get(group)).is_some_and(|at| at.elapsed() < REMEMBERED)
+        self.is_cut_off() || (self.groups.get(group)).is_some_and(|at| at.elapsed() < REMEMBERED)
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upstream_that_is_cut_off_is_not_left_to_try_for_any_group() {
+    let (mut excuses, group) = (Excuses::default(), GroupId([1; _]));
+    excuses.note(None);
+    assert!(excuses.stands(&group));
+    tokio::time::advance(PINGED).await;
+    assert!(!excuses.stands(&group));
 }
