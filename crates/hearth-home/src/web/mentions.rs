@@ -213,6 +213,9 @@ mod tests {
                 &[],
             ),
             ("'tis Bo's: \"@Alto\", @everyone \"a\"", true, &[]),
+            ("'90s night! @everyone to the members' hall", true, &[]),
+            ("`hearth`'s up, @everyone, in the members' hall", true, &[]),
+            ("'tis late\n\n@everyone to the members' hall", true, &[]),
             ("a 12\" pot, @everyone, or 14\"", true, &[]),
         ] {
             let (is_named, roles) = (false, roles.to_vec());

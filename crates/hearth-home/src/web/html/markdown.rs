@@ -98,12 +98,12 @@ pub(in crate::web) fn plain(Extract { text, is_cut }: Extract) -> String {
 /// What a text says in its own words. Code, links, addresses and the ends of lines each leave only a
 /// [`GAP`].
 pub(in crate::web) fn prose(text: &str) -> String {
-    prose_outside(text, literal_change)
+    prose_outside(text, "", literal_change)
 }
 
 /// The same without what it quotes, in a block or between quotation marks.
 pub(in crate::web) fn own_prose(text: &str) -> String {
-    let prose = prose_outside(text, |event| match event {
+    let prose = prose_outside(text, "\n", |event| match event {
         Event::Start(Tag::BlockQuote(_)) => 1,
         Event::End(TagEnd::BlockQuote(_)) => -1,
         event => literal_change(event),
@@ -122,20 +122,25 @@ pub(in crate::web) fn own_prose(text: &str) -> String {
             own.push(GAP);
             continue;
         }
+        // So it is in '90s, and in a possessive after code or a link.
+        let is_apostrophe = letter == '\''
+            && (letters.peek())
+                .is_some_and(|it| it.is_ascii_digit() || *it == 's' && own.ends_with(GAP));
         for (at, (openers, _)) in open.iter_mut().zip(QUOTATIONS) {
-            *at = at.or((openers.contains(letter) && !follows_word).then_some(own.len()));
+            let opens = openers.contains(letter) && !follows_word && !is_apostrophe;
+            *at = at.or(opens.then_some(own.len())).filter(|_| letter != '\n');
         }
         own.push(letter);
     }
     own
 }
 
-/// `change` is 1 where something begins that is left out, and -1 where it ends.
+/// `change` is 1 where something begins that is left out, and -1 where it ends. `after_block` follows each paragraph or item.
 #[expect(
     clippy::string_slice,
     reason = "the ranges come from parsing the same text"
 )]
-fn prose_outside(text: &str, change: impl Fn(&Event) -> i32) -> String {
+fn prose_outside(text: &str, after_block: &str, change: impl Fn(&Event) -> i32) -> String {
     let (masked, mut words, mut literal) = (spaced(&mask(text, false)), String::new(), 0);
     for event in events(&masked) {
         literal += change(&event);
@@ -143,6 +148,10 @@ fn prose_outside(text: &str, change: impl Fn(&Event) -> i32) -> String {
             Event::Text(text) if literal == 0 => words += text,
             Event::Start(Tag::Emphasis | Tag::Strong | Tag::Strikethrough)
             | Event::End(TagEnd::Emphasis | TagEnd::Strong | TagEnd::Strikethrough) => {}
+            Event::End(TagEnd::Paragraph | TagEnd::Item | TagEnd::Heading(_)) => {
+                words.push(GAP);
+                words += after_block;
+            }
             _ => words.push(GAP),
         }
     }
