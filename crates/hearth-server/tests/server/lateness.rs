@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::feeds::founded;
+use crate::lines::Lines;
 use crate::reader::{Reader, after, connect};
 use crate::sieve::sieve;
 use crate::support::{Cluster, Group, Member, eventually};
@@ -241,6 +242,38 @@ async fn a_node_reports_an_outage_of_a_shard_that_has_a_leader_if_most_nodes_are
     })
     .await;
     until_unserved(&mut reader, group).await;
+}
+
+#[tokio::test]
+async fn a_relay_reports_an_outage_when_some_nodes_are_cut_off_and_the_rest_cannot_serve() {
+    let lines = Lines::start(5, |_| {}).await;
+    let (cluster, groups) = (&lines.cluster, lines.found(&Member::new()).await);
+    let shards = cluster.admin(1, "/status").await["shards"].take();
+    let replicas = |it: &Value| Vec::<usize>::deserialize(&it["replicas"]).unwrap();
+    let keepers = replicas(shards.as_array().unwrap().last().unwrap());
+    // The pair that is left goes on leading a shard, so it never says that it is cut off.
+    let mut pair = replicas(&lines.place(1, groups[0].id).await);
+    for group in &groups {
+        let own = replicas(&lines.place(1, group.id).await);
+        if own.iter().any(|it| !keepers.contains(it)) {
+            pair = own;
+        }
+    }
+    pair.sort_by_key(|it| keepers.contains(it));
+    pair.truncate(2);
+    let relay = cluster.relay(&[1, 2, 3, 4, 5].map(|it| cluster.address(it)));
+    let mut readers = Vec::new();
+    for group in groups {
+        let mut reader = Reader::start(relay.address(), after(group, 0)).await;
+        reader.head().await;
+        readers.push((reader, group));
+    }
+    for lone in (1..=5).filter(|it| !pair.contains(it)) {
+        (1..=5).for_each(|other| lines.cut(lone, other));
+    }
+    for (mut reader, group) in readers {
+        until_unserved(&mut reader, group).await;
+    }
 }
 
 /// A personal server's first message is for a node, and nothing behind that is read.

@@ -36,8 +36,8 @@ pub(crate) struct Narrows {
 }
 
 impl Narrows {
-    /// Queues a packet that takes so long, and gives the time until it has passed. Packets pass in the order in
-    /// which they came, as on a real line.
+    /// Queues a packet that takes so long, and gives the time until it has passed. Each connection queues
+    /// one at a time, so they take turns.
     fn queue(&self, takes: Duration) -> Duration {
         if self.is_apart.load(Ordering::Relaxed) {
             return takes;
