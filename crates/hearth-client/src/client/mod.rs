@@ -353,6 +353,11 @@ impl Client {
         follower.is_some_and(|it| it.view.drop_body(post))
     }
 
+    /// Sends only withdrawals and moderation while `on`, so that the caller can catch up with the verdicts.
+    pub fn pause(&mut self, on: bool) {
+        self.session.outbox.is_paused = on;
+    }
+
     /// Stops sending all edits, carried ones too.
     pub fn cancel_all(&mut self) {
         self.session.outbox.clear();

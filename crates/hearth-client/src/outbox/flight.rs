@@ -228,7 +228,7 @@ impl Outbox {
         self.replan_all();
         let (mut runs, mut bytes) = (Vec::new(), 0);
         for kind in Kind::ALL.into_iter().filter(|it| it.urgency() == urgency) {
-            if kind == Kind::Backlog && !self.room(kind).1 {
+            if self.is_paused && kind >= Kind::Live || kind == Kind::Backlog && !self.room(kind).1 {
                 break;
             }
             while bytes < MESSAGE_BYTES.min(most_bytes)

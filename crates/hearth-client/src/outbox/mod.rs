@@ -102,6 +102,8 @@ pub(crate) struct Outbox {
     excused_ms: u64,
     /// The last lane number or token given.
     serial: u64,
+    /// Whether the caller is behind with the verdicts so far.
+    pub(crate) is_paused: bool,
     /// The newest epoch that the caller has dealt with, if they have said.
     pub(crate) epoch: Option<u32>,
     pending: usize,

@@ -184,7 +184,7 @@ impl View {
         (self.bodies.get(&uri.post)).filter(|body| Cid::of(body) == cid)
     }
 
-    /// A post, if it exists. It leaves out a popular reaction whose reactors pages are not held.
+    /// A post, if it exists. It is [`uncounted`](PostView::uncounted) if it needs reactors pages that are not held.
     pub fn post(&self, at: PostAt) -> Result<Option<PostView>, Unheld> {
         self.post_with(at, |_| None)
     }

@@ -144,3 +144,18 @@ fn a_body_that_is_retracted_while_it_is_read_is_not_sent() {
     let sent = world.submissions().into_iter().flat_map(|it| &it.bodies);
     assert_eq!(Vec::from_iter(sent.map(|it| &it.bytes[..])), [b"kept"]);
 }
+
+#[test]
+fn a_caller_who_is_behind_with_verdicts_gets_only_those_of_withdrawals() {
+    let mut world = World::online();
+    let post = world.post("ann", "regretted");
+    world.drain();
+    world.client.pause(true);
+    let later = world.post("ann", "later");
+    let retraction = world.write("ann", Action::Retract { post });
+    world.run(10_000);
+    assert!(world.verdict(retraction).is_some() && world.verdict(later).is_none());
+    world.client.pause(false);
+    world.drain();
+    assert_eq!(world.dials, 1);
+}

@@ -92,6 +92,12 @@ impl Reaction {
         self.count.saturating_sub(gone.count() as u32)
     }
 
+    /// The least that this can be once its unlisted givers among them are taken off too.
+    pub(crate) fn least_without(&self, hidden: &[MemberNo]) -> u32 {
+        let unlisted = hidden.iter().filter(|it| !self.members.contains(it));
+        self.count_without(hidden) - unlisted.count().min(self.unlisted()) as u32
+    }
+
     /// Whether it is certain, without any reactors page, that a giver is not among the sorted `hidden`.
     pub(crate) fn surely_shows(&self, hidden: &[MemberNo]) -> bool {
         self.count as usize > hidden.len()

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cid, Did, EditId, GroupId, Seq, Signable, Signed};
+use super::call::EditVerdict;
+use crate::{Blob, Cid, Did, EditId, GroupId, Seq, Signable, Signed};
 
 /// Asks for the posts of the member whose pass comes with the call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,9 @@ pub struct GetOwnPosts {
     /// Whether to name the current version of each post that is not retracted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub versions: bool,
+    /// Whether to list all their saved edits too, with the runs that hold them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub edits: bool,
 }
 
 impl GetOwnPosts {
@@ -28,6 +32,7 @@ impl GetOwnPosts {
             cursor,
             rejected: Vec::new(),
             versions: false,
+            edits: false,
         }
     }
 
@@ -58,6 +63,9 @@ pub struct OwnPosts {
     pub cursor: Option<Seq>,
     /// The same, under the host's signature.
     pub signed: Signed<PostList>,
+    /// Encoded runs that between them hold the [edits](PostList::edits) in that list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runs: Vec<Blob>,
 }
 
 /// One post of the asker's.
@@ -104,6 +112,9 @@ pub struct PostList {
     pub more: bool,
     /// The posts, oldest first.
     pub posts: Vec<OwnPost>,
+    /// All the author's edits that are saved there, oldest first, if that was asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub edits: Vec<EditVerdict>,
 }
 
 impl Signable for PostList {

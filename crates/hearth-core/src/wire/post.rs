@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::page::{Core, HiddenGivers, Mark, Wrapper};
-use crate::{Blob, Cid, EditId, Page, PageKey, PostAt, PostUri, Seq, limits};
+use crate::page::{Core, HiddenGivers, Mark, Reaction, Wrapper};
+use crate::{Blob, Cid, EditId, MemberNo, Page, PageKey, PostAt, PostUri, Seq, limits};
 
 /// Whether a post's body can be shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,9 @@ pub struct PostView {
     pub replies: u32,
     /// Up to 32 of its reactions, oldest first, without those that a ban hides.
     pub reactions: Vec<ReactionCount>,
+    /// Whether there may be more of them, since the pages that say whose a ban hides are not at hand.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncounted: bool,
     /// Whether the body can be shown.
     pub status: PostStatus,
     /// Whether it is unavailable because the group's seal withholds its body.
@@ -78,7 +81,7 @@ pub struct PostView {
 
 impl PostView {
     /// The post without its body, so `Unavailable` at best. `page` gives whichever of
-    /// [`Mark::hidden_reactor_pages`] are held. A reaction whose count needs one that is not is left out.
+    /// [`Mark::hidden_reactor_pages`] are held. A count that needs one that is not is the least that it can be.
     pub fn new<'a>(
         at: PostAt,
         wrapper: &Wrapper,
@@ -88,6 +91,8 @@ impl PostView {
     ) -> Self {
         let (version, content) = wrapper.current(mark);
         let status = PostStatus::without_body(wrapper, mark, core);
+        let (reactions, uncounted) =
+            mark.map_or_else(Default::default, |it| shown(at, it, core, page));
         Self {
             uri: wrapper.uri(),
             cid: content.cid,
@@ -97,7 +102,8 @@ impl PostView {
             time: wrapper.time_ms,
             parent: wrapper.parent,
             replies: mark.map_or(0, |mark| mark.replies),
-            reactions: mark.map_or_else(Vec::new, |mark| shown(at, mark, core, page)),
+            reactions,
+            uncounted,
             status,
             withheld: status == PostStatus::Unavailable && wrapper.is_withheld(mark, core),
             body: None,
@@ -112,16 +118,17 @@ impl PostView {
     }
 }
 
-/// Spellings that read the same, which version 1 of the rules kept apart, are counted as one.
+/// Spellings that read the same, which version 1 of the rules kept apart, are counted as one. It also
+/// says whether a page was lacking.
 #[expect(clippy::indexing_slicing, reason = "it was just found or added")]
 fn shown<'a>(
     at: PostAt,
     mark: &Mark,
     core: &Core,
     page: impl Fn(PageKey) -> Option<&'a Page>,
-) -> Vec<ReactionCount> {
+) -> (Vec<ReactionCount>, bool) {
     if mark.reactions.is_empty() {
-        return Vec::new();
+        return (Vec::new(), false);
     }
     let hidden = core.hidden_reactors();
     let (mut unlisted, mut is_whole) = (HiddenGivers::default(), true);
@@ -131,12 +138,14 @@ fn shown<'a>(
             None => is_whole = false,
         }
     }
-    let unknown = (mark.reactions.iter()).filter(|it| !is_whole && it.unlisted() > 0);
-    let unknown = Vec::from_iter(unknown.map(|it| it.kind()));
+    let sure = |reaction: &Reaction, left_out: &[MemberNo]| match is_whole {
+        true => unlisted.shown(reaction, left_out),
+        false => reaction.least_without(left_out),
+    };
     let (mut counts, mut firsts) = (Vec::<ReactionCount>::new(), Vec::new());
     for reaction in &mark.reactions {
-        let count = unlisted.shown(reaction, &hidden);
-        if count == 0 || unknown.contains(&reaction.kind()) {
+        let count = sure(reaction, &hidden);
+        if count == 0 {
             continue;
         }
         let key = reaction.kind();
@@ -146,14 +155,14 @@ fn shown<'a>(
             uncounted.sort_unstable();
             counts[place].count = counts[place]
                 .count
-                .saturating_add(unlisted.shown(reaction, &uncounted));
+                .saturating_add(sure(reaction, &uncounted));
         } else {
             let emoji = reaction.emoji.to_string();
             counts.push(ReactionCount { emoji, count });
             firsts.push((key, &reaction.members[..]));
         }
     }
-    most_given(counts)
+    (most_given(counts), !is_whole)
 }
 
 /// An unban brings reactions back whose room has been given to others. Those with the most givers

@@ -18,6 +18,10 @@ const WITHHELD: &str = "Its text is withheld, because the host lost data and can
 pub(super) const UNCONFIRMED: &str = "The group has it, but has not said that most of its nodes have the text on \
     disk; it is saved when they do.";
 
+/// What is said of an edit that is in the log, while a loss would leave nothing to show that.
+const UNPROVED: &str =
+    "The group has it, but the host has yet to give its proof of that; it is saved when it does.";
+
 /// What is said of a rejection that a paired device may overrule.
 const DOUBTED: &str = "The host lost data, and this device cannot tell whether this was saved before. It \
     knows once it has synced with each paired device, which `hearth peer remove` gives up on.";
@@ -86,6 +90,10 @@ impl EditState {
             _ if stored.awaits_text => {
                 (state.status, state.seq) = (Status::Pending, None);
                 (state.why, state.message) = (Some("text".into()), Some(UNCONFIRMED.into()));
+            }
+            _ if stored.awaits_proof => {
+                (state.status, state.seq) = (Status::Pending, None);
+                (state.why, state.message) = (Some("unanswered".into()), Some(UNPROVED.into()));
             }
             _ if stored.is_doubted => {
                 state.status = Status::Pending;

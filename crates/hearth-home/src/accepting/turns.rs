@@ -50,7 +50,7 @@ impl Intake {
     /// Stores the staged edits, all or none, and starts sending them. That is a task of its own, so
     /// that a caller who gives up cannot leave them stored and not sent.
     #[expect(clippy::expect_used, reason = "it is in use")]
-    async fn store_staged(&self, mut turn: Turn) -> Turn {
+    pub(crate) async fn store_staged(&self, mut turn: Turn) -> Turn {
         if turn.is_empty() {
             return turn;
         }

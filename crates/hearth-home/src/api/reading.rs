@@ -387,6 +387,9 @@ pub struct Post {
     pub replies: u32,
     /// Its reactions.
     pub reactions: Vec<ReactionCount>,
+    /// Whether there may be more of them, since a stale view cannot tell whose a ban hides.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uncounted: bool,
 }
 
 /// A post that is still in its author's outbox.

@@ -120,9 +120,14 @@ impl Post {
         self.status == PostStatus::Available
     }
 
-    /// Whether it is retracted, hidden or withheld.
+    /// Whether it is retracted or hidden.
+    pub(crate) fn is_taken_down(&self) -> bool {
+        matches!(self.status, PostStatus::Retracted | PostStatus::Hidden)
+    }
+
+    /// Whether it is that, or withheld.
     pub(crate) fn is_withdrawn(&self) -> bool {
-        self.withheld || matches!(self.status, PostStatus::Retracted | PostStatus::Hidden)
+        self.withheld || self.is_taken_down()
     }
 
     /// Its files' names and its text.

@@ -26,6 +26,9 @@ pub struct WriteOnce {
     pub change: Change,
     /// A random text. If an edit was made for it already, that is the reply, and no other is made.
     pub once: Option<String>,
+    /// Whether this `once` has never been sent before. A server that was restored from a backup then need not ask its host.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first: bool,
 }
 
 /// What a member wants, in their own terms. The server finds the ids that the edit must name.

@@ -114,8 +114,16 @@ impl Client {
             group,
             change,
             once: Some(once.clone()),
+            first: true,
         };
-        self.outlast(|it, _| it.call(&request), |it| it.written_for(&once))
+        let ask = |it: &Self, is_repeat| match is_repeat {
+            true => it.call(&WriteOnce {
+                first: false,
+                ..request.clone()
+            }),
+            false => it.call(&request),
+        };
+        self.outlast(ask, |it| it.written_for(&once))
     }
 
     /// The same for a rejected edit that is sent again.

@@ -64,6 +64,7 @@ mod tests {
                     group,
                     change,
                     once,
+                    first: false,
                 },
             )
         };

@@ -18,7 +18,6 @@ use super::Driver;
 use crate::clock::now_us;
 use crate::link::News;
 use crate::link::{Link, Note};
-use crate::store::edits::Fate;
 use crate::store::records;
 use crate::store::retractions::Known;
 
@@ -373,7 +372,7 @@ impl Link {
         if let Verdict::Saved(seq) = verdict {
             self.doubt_records(group, author, seq);
         }
-        self.notes.push(Note::Settled(id, Fate::Decided(verdict)));
+        self.note_verdict_for_disk(id, verdict);
         if let Some((standing, since)) = standing_after(verdict, self.moves.remove(&id).flatten()) {
             self.learn_standing(group, author, standing, since);
         }
@@ -495,7 +494,7 @@ mod tests {
     use hearth_core::{Action, Device, SecretKey};
 
     use super::*;
-    use crate::store::edits::Stored;
+    use crate::store::edits::{Fate, Stored};
     use crate::store::settings::Host;
 
     #[tokio::test]

@@ -4,8 +4,8 @@ use crate::Error;
 use crate::link::{Link, Note};
 use crate::members::Roster;
 use crate::store::{
-    Database, attestations, edits, forgotten, groups, members, parcels, records, retractions,
-    returning, sweeps, views,
+    Database, attestations, edits, forgotten, groups, members, parcels, records, restored,
+    retractions, returning, sweeps, views,
 };
 
 /// Gives a new link what the disk has: the members, their views and their pending edits.
@@ -39,6 +39,8 @@ pub(crate) async fn restore(link: &mut Link, db: &Database, members: &Roster) ->
             link.note(Note::ViewLost(group));
         }
     }
+    let forgetful = db.read(restored::catching_up).await?.into_iter();
+    link.forgetful.extend(forgetful.map(|it| (it, None)));
     link.departed.extend(db.read(members::departed).await?);
     for (group, uri) in db.read(retractions::all).await? {
         link.erase(group, uri);

@@ -35,6 +35,10 @@ const SAVE_PERIOD: Duration = Duration::from_secs(1);
 /// writer would wait for the sync of the last one's verdict.
 const SAVE_REST: Duration = Duration::from_millis(20);
 
+/// No more ordinary edits are sent while this many verdicts wait for the disk. Every request waits for the
+/// transaction that writes them, so that must stay short.
+const UNWRITTEN_VERDICTS: usize = 512;
+
 /// What one transaction writes.
 #[derive(Default)]
 struct Batch {
@@ -213,7 +217,18 @@ impl Driver {
 }
 
 impl Link {
+    pub(super) fn note_verdict_for_disk(&mut self, id: EditId, verdict: Verdict) {
+        self.notes.push(Note::Settled(id, Fate::Decided(verdict)));
+        self.unwritten_verdicts += 1;
+        if self.unwritten_verdicts == UNWRITTEN_VERDICTS {
+            self.client().pause(true);
+        }
+    }
+
     fn take_unsaved(&mut self, wanted: &Wanted) -> Batch {
+        if std::mem::take(&mut self.unwritten_verdicts) >= UNWRITTEN_VERDICTS {
+            self.client().pause(false);
+        }
         let views = self.take_views(wanted);
         let parcels = self.cargo.changes().into_iter();
         (self.notes).extend(parcels.map(|(id, parcel)| Note::Parcel(id, parcel.map(Box::new))));

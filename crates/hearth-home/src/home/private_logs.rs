@@ -59,6 +59,7 @@ impl Founder {
             group: Some(log.to_string()),
             change: serde_json::from_value(change).unwrap(),
             once: once.map(Into::into),
+            first: false,
         };
         let written = self.home.writes.write(&self.member, request).await;
         written.map(|it| it.edits)

@@ -72,6 +72,9 @@ pub(crate) struct Link {
     pub(crate) offline: Option<(Instant, String)>,
     /// The residents in whose name nothing can be done any more.
     pub(crate) departed: HashSet<Did>,
+    /// The members who have come from a backup, each with the logs whose later edits have yet to be fetched,
+    /// once the host has listed those.
+    pub(crate) forgetful: HashMap<Did, Option<HashSet<GroupId>>>,
     /// The groups whose owners are to be asked for.
     pub(crate) unknown_owners: HashSet<GroupId>,
     /// When the disk last had no room for all that was learnt.
@@ -95,6 +98,8 @@ pub(crate) struct Link {
     pub(crate) calls: HashMap<u64, oneshot::Sender<Reply>>,
     /// What is yet to be written to disk, in order.
     pub(crate) notes: Vec<Note>,
+    /// How many verdicts have come since those were last taken.
+    pub(crate) unwritten_verdicts: usize,
     /// The members' edits that peers' frames have shown since the host last attested any.
     pub(crate) shown: Vec<EditId>,
     pub(crate) errands: Errands,
@@ -147,6 +152,7 @@ impl Link {
             greeting_offset_ms: None,
             offline: Some((Instant::now(), why.into())),
             departed: HashSet::new(),
+            forgetful: HashMap::new(),
             channels_due: HashMap::new(),
             unknown_owners: HashSet::new(),
             lacked_room: None,
@@ -160,6 +166,7 @@ impl Link {
             moves: HashMap::new(),
             calls: HashMap::new(),
             notes: Vec::new(),
+            unwritten_verdicts: 0,
             shown: Vec::new(),
             errands: Errands::default(),
             textless: Default::default(),

@@ -69,9 +69,14 @@ impl Owning {
                 edit: self.link.lock().state_of(&stored),
             })
         });
-        Ok(Records {
-            records: recovered.chain(records).collect(),
-        })
+        let mut records = Vec::from_iter(records);
+        // Those have no place among the edits, so their dates decide.
+        let before = records.len();
+        records.extend(recovered);
+        if records.len() > before {
+            records.sort_by_key(|it| it.edit.id);
+        }
+        Ok(Records { records })
     }
 
     pub(crate) async fn export(&self, member: &Member, request: Export) -> Result<Archive, Error> {
@@ -576,7 +581,7 @@ pub(crate) fn whole_item(db: &Connection, stored: Stored, bare: bool) -> Result<
     let guards = stored.seq().map_or(stored.guards, |_| Vec::new());
     let (verdict, refusal) = match stored.fate {
         Fate::Pending if !guards.is_empty() => (None, Some(edits::NOT_SENT_PAST_BAN.into())),
-        _ if stored.awaits_text => (None, None),
+        _ if stored.awaits_text || stored.awaits_proof => (None, None),
         fate => fate.parts(),
     };
     Ok(peer::Item {

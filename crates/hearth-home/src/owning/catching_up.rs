@@ -131,6 +131,10 @@ impl Owning {
         let groups = self.groups_at_host(member, usize::MAX).await;
         let unlisted = || Error::Unavailable("the host cannot list their groups now".into());
         let (mut groups, mut outcome) = (groups.ok_or_else(unlisted)?, Ok(()));
+        if let Some(logs) = self.link.lock().forgetful.get_mut(&did) {
+            logs.get_or_insert_with(|| groups.iter().copied().collect());
+        }
+        self.link.changed.notify_waiters();
         let room = || self.db.read(move |db| rooms::of(db, &did));
         let free = room().await?.map(|it| it.free).unwrap_or_default();
         groups.sort_by_key(|it| !free.contains(it));
@@ -157,7 +161,10 @@ impl Owning {
             gaps::close(db, &did, epoch)?;
             restored::end_catching_up(db, &did)
         };
-        self.db.write(end).await
+        self.db.write(end).await?;
+        self.link.lock().forgetful.remove(&did);
+        self.link.changed.notify_waiters();
+        Ok(())
     }
 
     async fn fetch_group(&self, member: &Member, group: GroupId) -> Result<(), Error> {
@@ -168,6 +175,10 @@ impl Owning {
                 .await?;
             (next, withheld) = (some.next, withheld + some.withheld);
         }
+        if let Some(Some(logs)) = self.link.lock().forgetful.get_mut(&member.did) {
+            logs.remove(&group);
+        }
+        self.link.changed.notify_waiters();
         match withheld {
             0 => Ok(()),
             _ => Err(Error::Unavailable(format!(

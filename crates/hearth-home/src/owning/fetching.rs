@@ -1,7 +1,7 @@
 //! Fetching a member's records from their host, after they have lost every device.
 //!
-//! The host signs which versions are current, and each record is checked against that. The edits cannot
-//! come back: the host has them in the runs that they were sent in, and only the lost key could sign them singly.
+//! The host signs which versions are current, and each record is checked against that. A record is
+//! stored first, and its [edit](super::refetching) then, so that no edit is here without a text that the host has.
 
 use hearth_core::wire::call::{
     Absent, Body, BodyRef, GetBodies, GetOwnPosts, GetParts, OwnVersion, Part,
@@ -23,7 +23,7 @@ use crate::views::{CONFIRM_PATIENCE, attachments};
 const CALL_BYTES: u32 = 64 << 10;
 
 impl Owning {
-    /// Takes up a group, and fetches what this server lacks of the member's posts in one stretch of its log.
+    /// Takes up a group, and fetches what this server lacks of the member's posts and edits in one stretch of its log.
     pub(crate) async fn fetch_records(
         &self,
         member: &Member,
@@ -38,12 +38,10 @@ impl Owning {
             versions,
             ..GetOwnPosts::after(group, after)
         };
-        let list = self
-            .views
-            .own_posts(member, request)
-            .await
-            .map_err(failure)?;
-        if after == 0 && !self.link.lock().has_forgotten(group, &owner) {
+        let listed = self.views.own_edits(member, request).await;
+        let (list, edits) = listed.map_err(failure)?;
+        let is_forgotten = self.link.lock().has_forgotten(group, &owner);
+        if after == 0 && !is_forgotten {
             let (standing, since) = (None, 0);
             let memberships = vec![Membership {
                 group,
@@ -103,6 +101,9 @@ impl Owning {
             }
             let (whole, refused) = self.fetch_versions(member, group, &some).await?;
             (records, withheld) = (records + whole, withheld + refused);
+        }
+        if !is_forgotten {
+            self.keep_edits(member, (group, list.epoch), edits).await?;
         }
         Ok(FetchedRecords {
             records,
@@ -183,7 +184,7 @@ impl Owning {
         }
     }
 
-    async fn keep(&self, member: &Member, mut checked: Checked) -> Result<(), Error> {
+    pub(super) async fn keep(&self, member: &Member, mut checked: Checked) -> Result<(), Error> {
         checked.is_fetched = true;
         let did = member.did;
         let room = self.db.read(move |db| rooms::of(db, &did)).await?;

@@ -6,6 +6,7 @@ mod believing;
 mod catching_up;
 mod devices;
 mod fetching;
+mod refetching;
 mod retract_all;
 mod revoking;
 mod search;

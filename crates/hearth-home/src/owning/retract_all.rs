@@ -157,7 +157,7 @@ impl Owning {
             Ok((
                 edits::newest(db, &did, None, None)?,
                 records::tombstones(db, &did)?,
-                recovered::all(db, &did)?,
+                recovered::places(db, &did)?,
             ))
         });
         let (own, tombstones, recovered) = own.await?;
@@ -167,8 +167,8 @@ impl Owning {
             // One that the host has lost has no number, and another device may still bring it back.
             let unseen = recovered
                 .iter()
-                .filter(|it| it.group == group && !(1..=traces.began).contains(&it.seq));
-            traces.posts.extend(unseen.map(|it| it.record.uri.post));
+                .filter(|(log, _, seq)| *log == group && !(1..=traces.began).contains(seq));
+            traces.posts.extend(unseen.map(|(_, post, _)| *post));
             for stored in own.iter().filter(|stored| stored.group == group) {
                 match stored.edit.action.own() {
                     // An earlier search has seen to it.

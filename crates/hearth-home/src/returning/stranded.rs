@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Returner;
 use super::{Pair, Parcel};
 use crate::Error;
+use crate::clock::now_us;
 use crate::link::waits::{Awaited, Facts, Local};
 use crate::link::{Link, Note};
 use crate::store::edits::{self, Fate, Stored};
@@ -164,6 +165,7 @@ fn facts_of(db: &Connection, stored: &Stored) -> Result<Facts, Error> {
         can_unchain: false,
         returns: returning::holds(db, stored.id())?,
         is_stranded: stored.is_stranded(),
+        age: Duration::from_micros(now_us().saturating_sub(stored.edit.created_us)),
     })
 }
 

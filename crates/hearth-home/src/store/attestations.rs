@@ -6,6 +6,7 @@ use hearth_core::{Attestation, Did, EditId, GroupId, Reason, Signed, Verdict, cb
 use rusqlite::Connection;
 
 use super::edits::DISOWNED;
+use super::unconfirmed::{self, PROOF};
 use super::{damaged, did, execute, rows, settings};
 use crate::Error;
 
@@ -44,6 +45,9 @@ pub(crate) fn put(
             last_epoch = iif(?2 > saved OR ?4 >= last_epoch, ?4, last_epoch),
             saved = ?2 WHERE ?2 >= saved + ?5";
         execute(db, sql, (edit.id.0, saved, number, epoch, is_provisional))?;
+        if saved {
+            unconfirmed::lift(db, edit.id, PROOF)?;
+        }
         if saved && (Some(epoch) < host.epoch || origins.iter().any(|it| it.0 == edit.id)) {
             let sql = "INSERT OR IGNORE INTO late_proofs SELECT id FROM attested
                        WHERE id = ? AND first_epoch < last_epoch AND last_epoch = ?";
@@ -166,9 +170,9 @@ pub(crate) fn disowned(
 
 /// The host has been asked about these edits, and has said all that it will.
 pub(crate) fn check(db: &Connection, ids: &[EditId]) -> Result<(), Error> {
-    let sql = "UPDATE edits SET checked = 1 WHERE id = ? AND NOT checked AND NOT pending";
-    ids.iter()
-        .try_for_each(|id| execute(db, sql, [id.0]).map(drop))
+    let sql = "UPDATE edits SET checked = 1, unconfirmed = unconfirmed & ~?
+               WHERE id = ? AND NOT checked AND NOT pending";
+    (ids.iter()).try_for_each(|id| execute(db, sql, (PROOF, id.0)).map(drop))
 }
 
 /// Has the host asked about an edit again, unless it stands as saved.

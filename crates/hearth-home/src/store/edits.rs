@@ -11,6 +11,7 @@ use hearth_core::{
 };
 use rusqlite::{Connection, Params, Row};
 
+use super::unconfirmed::{PROOF, TEXT};
 use super::unmet::doubts;
 use super::{damaged, did, execute, guards, records, rows};
 use crate::Error;
@@ -138,6 +139,8 @@ pub(crate) struct Stored {
     pub(crate) guards: Vec<EditId>,
     /// Whether it has a number, but its text is [unconfirmed](super::unconfirmed).
     pub(crate) awaits_text: bool,
+    /// The same of its proof.
+    pub(crate) awaits_proof: bool,
     /// Whether it is rejected, but a paired device [may overrule that](super::unmet).
     pub(crate) is_doubted: bool,
     /// Whether it must not be sent, since its text was [erased on a doubtful word](super::textless).
@@ -166,6 +169,7 @@ impl Stored {
             unchaining: None,
             guards: Vec::new(),
             awaits_text: false,
+            awaits_proof: false,
             is_doubted: false,
             is_textless: false,
         })
@@ -381,17 +385,23 @@ pub(crate) fn put(db: &Connection, stored: &Stored) -> Result<bool, Error> {
         guards::encode(&stored.guards),
     );
     let added = execute(db, sql, params)? > 0;
-    set_fate(db, id, &stored.fate, !added)?;
+    set_fate(db, id, &stored.fate, (!added, 0))?;
     Ok(added)
 }
 
 /// Records what the host said of an edit. Its verdict replaces hearsay. After a loss it also replaces
 /// a rejection, as does hearsay that an attestation bears out.
 pub(crate) fn settle(db: &Connection, id: EditId, fate: &Fate) -> Result<(), Error> {
-    set_fate(db, id, fate, false)
+    set_fate(db, id, fate, (false, PROOF))
 }
 
-fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(), Error> {
+/// An edit that gets a number with no proof also gets this [mark](super::unconfirmed).
+fn set_fate(
+    db: &Connection,
+    id: EditId,
+    fate: &Fate,
+    (hearsay, mark): (bool, u8),
+) -> Result<(), Error> {
     let (seq, rejection, refusal) = match fate {
         Fate::Pending => return Ok(()),
         Fate::Decided(Verdict::Saved(seq)) => (Some(seq), None, None),
@@ -405,12 +415,13 @@ fn set_fate(db: &Connection, id: EditId, fate: &Fate, hearsay: bool) -> Result<(
     let reason = rejection.map(|rejection| rejection.reason as u8);
     let cause = rejection.and_then(|rejection| rejection.cause);
     let sql = "UPDATE edits SET seq = ?, reason = ?, cause = ?, refusal = ?, hearsay = ?5,
-                   checked = 0
+                   checked = 0, unconfirmed = unconfirmed | iif(seq IS NULL AND ?1 IS NOT NULL
+                       AND NOT EXISTS (SELECT 1 FROM attested WHERE id = ?6 AND saved), ?7, 0)
                WHERE id = ?6 AND (coalesce(seq, reason) IS NULL
                    OR NOT ?5 AND ?4 IS NULL AND (hearsay OR seq IS NULL)
                    OR seq IS NULL AND ?1 IS NOT NULL
                        AND EXISTS (SELECT 1 FROM attested WHERE id = ?6 AND saved))";
-    execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0)).map(drop)
+    execute(db, sql, (seq, reason, cause, refusal, hearsay, id.0, mark)).map(drop)
 }
 
 /// Makes every edit that [took effect](Stored::took_effect) pending again.
@@ -711,12 +722,14 @@ pub(super) fn select(
 
 fn stored(row: &Row) -> Result<Stored, Error> {
     let stored = Stored::open(row.get::<_, Vec<u8>>(0)?.into(), fate(row)?).map_err(damaged)?;
+    let marks = (stored.seq()).map_or(Ok(0), |_| row.get::<_, u8>("unconfirmed"))?;
     Ok(Stored {
         withheld: row.get("is_withheld")?,
         is_doubted: row.get("is_doubted")?,
         is_private: row.get("private")?,
         guards: guards::read(row)?,
-        awaits_text: stored.seq().is_some() && row.get("unconfirmed")?,
+        awaits_text: marks & TEXT != 0,
+        awaits_proof: marks & PROOF != 0,
         unchaining: row.get::<_, Option<_>>("unchaining")?.map(Signature),
         ..stored
     })

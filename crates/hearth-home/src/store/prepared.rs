@@ -19,7 +19,7 @@ pub(crate) struct Prepared {
     pub(crate) parts: Vec<Blob>,
     /// Whether it may wait behind live edits.
     pub(crate) backlog: bool,
-    /// Whether it is a retraction whose group is not known to hold its post.
+    /// Whether it is a retraction or a reaction whose log is not known to hold its post.
     pub(crate) is_guess: bool,
 }
 

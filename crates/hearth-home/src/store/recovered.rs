@@ -54,6 +54,22 @@ pub(crate) fn edits(db: &Connection, owner: &Did) -> Result<Vec<(EditId, u32)>, 
     })
 }
 
+/// The log and the post of each of a member's, with its number. It reads no text, so a restore holds none of it back.
+pub(crate) fn places(db: &Connection, owner: &Did) -> Result<Vec<(GroupId, EditId, Seq)>, Error> {
+    let sql = "SELECT grp, post, made_at FROM records INDEXED BY recovered_records
+               WHERE owner = ? AND made_by NOT NULL";
+    rows(db, sql, [owner.as_str()], |row| {
+        Ok((GroupId(row.get(0)?), EditId(row.get(1)?), row.get(2)?))
+    })
+}
+
+/// The same for the log of one post.
+pub(crate) fn log_of(db: &Connection, uri: &PostUri) -> Result<Option<GroupId>, Error> {
+    let sql = "SELECT grp FROM records WHERE post = ? AND +owner = ? AND made_by NOT NULL";
+    let log = |row: &rusqlite::Row| Ok(GroupId(row.get(0)?));
+    Ok(rows(db, sql, (uri.post.0, uri.owner.as_str()), log)?.pop())
+}
+
 /// Who owns the one that an edit made.
 pub(crate) fn owner(db: &Connection, edit: EditId) -> Result<Option<Did>, Error> {
     let sql = "SELECT owner FROM members CROSS JOIN records INDEXED BY recovered_records ON owner = did AND made_by = ?";

@@ -37,6 +37,26 @@ pub(crate) fn made_for(db: &Connection, author: &Did, nonce: Nonce) -> Result<Ve
     Ok([older, with_nonce(db, author, nonce)?].concat())
 }
 
+/// Whether an earlier release may have had an edit: it was here before the upgrade, or is dated before one that was.
+pub(crate) fn is_inherited(db: &Connection, id: EditId) -> Result<bool, Error> {
+    let sql = "SELECT 1 FROM inherited
+               WHERE id >= ?1 OR place >= (SELECT place FROM edits WHERE id = ?1)";
+    Ok(db.prepare_cached(sql)?.exists([id.0])?)
+}
+
+/// The reason that its author last gave for any sending of this edit, of those that are not saved.
+pub(crate) fn unsaved_reason(db: &Connection, stored: Stored) -> Result<Option<Stored>, Error> {
+    let mut reasons = Vec::new();
+    for act in sendings(db, stored)? {
+        let sql = "INDEXED BY unsaved_edits WHERE author = ? AND seq IS NULL AND instr(run, ?)";
+        let naming = edits::select(db, sql, (act.author.as_str(), act.id().0))?;
+        reasons.extend(naming.into_iter().filter(
+            |it| matches!(it.edit.action, Action::GiveReason { edit, .. } if edit == act.id()),
+        ));
+    }
+    Ok(reasons.into_iter().max_by_key(Stored::id))
+}
+
 /// The member who has an edit with this nonce.
 pub(crate) fn author_with(db: &Connection, nonce: Nonce) -> Result<Option<Did>, Error> {
     let found = edits::select(db, "INDEXED BY edits_by_nonce WHERE nonce = ?", [nonce.0])?;

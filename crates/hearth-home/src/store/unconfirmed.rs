@@ -1,7 +1,8 @@
-//! The edits whose texts the host has never said that it has safely.
+//! The edits whose texts the host has never said that it has safely, or whose proofs have yet to come.
 //!
-//! A verdict can come by ways that say nothing of the text: a look-up, an entry, or a carrier's receipt.
-//! So an edit is marked when its text is stored, and its member is not told "saved" while the mark stays.
+//! A verdict can come by ways that say nothing of either: a look-up, an entry, or a carrier's receipt.
+//! So an edit is marked when its text is stored, and when it gets a number with no proof. Its member is not told
+//! "saved" while a mark stays. The column `unconfirmed` has a bit for each mark.
 
 use std::collections::HashSet;
 
@@ -11,22 +12,31 @@ use rusqlite::Connection;
 use super::{did, execute, rows};
 use crate::Error;
 
+/// The marks.
+pub(super) const TEXT: u8 = 1;
+pub(super) const PROOF: u8 = 2;
+
 /// No more of a member's pending edits than this are on their way, and so may be in a view already.
 const ON_THEIR_WAY: u32 = 4096;
 
-/// Marks an edit, unless it has a number already.
+/// Marks an edit for its text, unless it has a number already.
 pub(crate) fn add(db: &Connection, id: EditId) -> Result<(), Error> {
-    let sql = "UPDATE edits SET unconfirmed = 1 WHERE id = ? AND seq IS NULL AND NOT unconfirmed
-                   AND place NOT IN (SELECT place FROM returns)";
-    execute(db, sql, [id.0]).map(drop)
+    let sql = "UPDATE edits SET unconfirmed = unconfirmed | ?2 WHERE id = ?1 AND seq IS NULL
+                   AND NOT unconfirmed & ?2 AND place NOT IN (SELECT place FROM returns)";
+    execute(db, sql, (id.0, TEXT)).map(drop)
 }
 
+/// Takes that mark away.
 pub(crate) fn remove(db: &Connection, ids: &[EditId]) -> Result<(), Error> {
-    let sql = "UPDATE edits SET unconfirmed = 0 WHERE id = ? AND unconfirmed";
-    (ids.iter()).try_for_each(|id| execute(db, sql, [id.0]).map(drop))
+    ids.iter().try_for_each(|id| lift(db, *id, TEXT))
 }
 
-/// Those that have numbers, each with its group and its member.
+pub(super) fn lift(db: &Connection, id: EditId, mark: u8) -> Result<(), Error> {
+    let sql = "UPDATE edits SET unconfirmed = unconfirmed & ~?2 WHERE id = ?1 AND unconfirmed & ?2";
+    execute(db, sql, (id.0, mark)).map(drop)
+}
+
+/// Those that have numbers and either mark, each with its group and its member.
 pub(crate) fn numbered(db: &Connection) -> Result<Vec<(EditId, GroupId, Did)>, Error> {
     let sql = "SELECT id, grp, author FROM edits INDEXED BY unconfirmed_edits
                WHERE unconfirmed AND seq IS NOT NULL";

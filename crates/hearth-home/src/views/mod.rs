@@ -42,7 +42,7 @@ use tokio::time::Instant;
 pub(crate) use self::locate::{CHECK_PATIENCE, place_in};
 pub(crate) use self::naming::{CARD_CHANNEL, card_channel, channel_in, only_one};
 pub(crate) use self::outlook::role_in;
-pub(crate) use self::own_posts::LOG_PATIENCE;
+pub(crate) use self::own_posts::{LOG_PATIENCE, OwnEdit};
 pub(crate) use self::posts::text_of;
 pub(crate) use self::sought::Sought;
 use crate::Error;

@@ -271,5 +271,6 @@ fn post(view: PostView, names: &Names) -> Post {
         parent: view.parent,
         replies: view.replies,
         reactions: view.reactions,
+        uncounted: view.uncounted,
     }
 }

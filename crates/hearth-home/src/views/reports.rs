@@ -81,7 +81,7 @@ impl Views {
             before = found.before;
             if before.is_none()
                 || found.as_of.stale
-                || found.posts.iter().any(|it| !it.is_withdrawn())
+                || found.posts.iter().any(|it| !it.is_taken_down())
             {
                 break found;
             }
@@ -90,7 +90,7 @@ impl Views {
             .posts
             .into_iter()
             .rev()
-            .filter(|it| !it.is_withdrawn())
+            .filter(|it| !it.is_taken_down())
             .map(|it| {
                 let said = it
                     .text

@@ -217,8 +217,8 @@ impl Views {
             if let Some(made) = own.iter().find(proves) {
                 return Ok(Some(made.group));
             }
-            if let Some(found) = self.db.read(move |db| recovered::of_post(db, &uri)).await? {
-                return Ok(Some(found.group));
+            if let Some(log) = self.db.read(move |db| recovered::log_of(db, &uri)).await? {
+                return Ok(Some(log));
             }
         }
         let memberships = self.link.lock().memberships(&member.did);

@@ -47,9 +47,9 @@ impl App {
         let is_inside = move |log: &GroupId| log.is_covered_by(&[group].into());
         // Otherwise it would be told the edits that another program has made with the same key.
         let once = named.once.filter(|_| method == Write::NAME);
-        let once = once.map(|it| format!("{group} {it}"));
         let mut is_repeat = false;
         if let Some(once) = once {
+            let once = self.writes.key_within(&member, group, &once).await?;
             let written = self.writes.written_for(&member, &once).await?;
             // It gets its first answer, whatever has become of the names and posts in it.
             is_repeat = written.is_some_and(|it| it.edits.iter().all(|it| is_inside(&it.group)));

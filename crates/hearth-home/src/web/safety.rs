@@ -110,6 +110,7 @@ impl App {
                     group,
                     change,
                     once,
+                    first: false,
                 },
             )
             .await

@@ -1,7 +1,8 @@
 //! Choosing the log for a change that names a post.
 //!
 //! An edit that went to the wrong log would wait there for ever, or be saved and change nothing. So the post must be
-//! found, unless only one log could have it. A retraction is taken even so, as a [guess](super::guesses).
+//! found, unless only one log could have it. A retraction or a reaction is taken even so, as a [guess](super::guesses),
+//! and a reply goes to the log of the channel that it names.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,7 @@ use crate::views::{CHECK_PATIENCE, CONFIRM_PATIENCE, Sought};
 /// Where a change goes.
 pub(super) struct Aim {
     pub(super) log: GroupId,
-    /// Whether it is a retraction whose post was not found.
+    /// Whether its post was not found, and may be in another log.
     pub(super) is_guess: bool,
 }
 
@@ -116,6 +117,11 @@ impl Writes {
                 )));
             }
             Sought::Unknown if retracts => return guess(member, named, post),
+            Sought::Unknown
+                if has_choice && matches!(change, Change::Post { .. } | Change::React { .. }) =>
+            {
+                (named, true)
+            }
             Sought::Absent if has_choice => return Err(Error::NotFound(unseen)),
             Sought::Unknown if has_choice => return Err(Error::Unavailable(unseen)),
             // It waits there for a post that has yet to arrive.

@@ -58,12 +58,14 @@ impl Writes {
 
     #[expect(clippy::indexing_slicing, reason = "a write has an edit")]
     async fn write_in_turn(&self, member: &Member, request: WriteOnce) -> Result<Written, Error> {
+        self.await_earlier_edits(member, &request).await?;
         let premises = &self.premises(member);
         let fetched = self.fetch_for(member, &request).await;
         let WriteOnce {
             group,
             change,
             once,
+            ..
         } = request;
         let nonce = once.as_deref().map(resends::nonce_for);
         let is_staged = match &change {
@@ -114,7 +116,7 @@ impl Writes {
         let (asked, parts) = match change {
             Change::Report { post, reason } => {
                 let report;
-                (group, report) = self.report(member, (group, post), reason)?;
+                (group, report) = self.report(member, (group, post), reason).await?;
                 report
             }
             Change::Post {
@@ -136,7 +138,8 @@ impl Writes {
                     Some(channel) => (group, channel),
                     None => self.channel_id(names, name).await?,
                 };
-                if std::mem::replace(&mut group, log) != log && parent.is_some() {
+                let is_sure = parent.is_some() && !std::mem::take(&mut is_guess);
+                if std::mem::replace(&mut group, log) != log && is_sure {
                     return Err(Error::Invalid(
                         "a reply must be in the channel of its post".into(),
                     ));
@@ -200,6 +203,8 @@ impl Writes {
         let composed = (Writing { nonce, ..asked }, parts);
         let edits = match is_guess {
             true => {
+                is_visible(&composed.0.action)?;
+                let _turn = self.intake.store_staged(turn).await;
                 let edit = self
                     .intake
                     .prepare(&member.device, Some(group), composed.0)?;

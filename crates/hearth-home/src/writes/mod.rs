@@ -13,6 +13,7 @@ mod invite_link;
 mod meaning;
 mod merging;
 mod offering;
+mod old_copies;
 mod once;
 mod outbox;
 mod premises;

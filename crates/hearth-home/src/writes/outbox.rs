@@ -137,11 +137,14 @@ fn unknown(id: EditId) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{Answer, GroupId, Retry, Wait};
+    use hearth_core::{
+        Answer, Attestation, Attested, FORMAT_VERSION, GroupId, Retry, SecretKey, Signed, Wait,
+    };
 
     use super::*;
     use crate::api::Status;
     use crate::home::Home;
+    use crate::link::Note;
 
     #[tokio::test]
     async fn edits_to_a_shard_that_is_given_up_are_lost_until_they_get_verdicts() {
@@ -171,6 +174,41 @@ mod tests {
         };
         assert_eq!(after(Answer::Retry(retry)).await, [Status::Lost; 2]);
         assert_eq!(home.link.lock().pending(), 2);
+        after(Answer::Saved(2)).await;
+        // The host has said all that it will of the proof.
+        home.link.lock().note(Note::Checked(vec![first]));
         assert_eq!(after(Answer::Saved(2)).await, [Status::Saved, Status::Lost]);
+    }
+
+    #[tokio::test]
+    async fn an_edit_is_saved_only_once_its_proof_is_on_the_disk() {
+        let (folder, group) = (tempfile::tempdir().unwrap(), GroupId([1; 20]));
+        let home = Home::unconnected(folder.path()).await;
+        let member = home.members.member(None).await.unwrap();
+        let edit = (home.intake).prepare(&member.device, Some(group), writing(Action::Leave {}));
+        let id = home.intake.accept(vec![edit.unwrap()]).await.unwrap()[0].id;
+        let status = async || {
+            home.driver.save(false).await.unwrap();
+            let (edits, wait_ms) = (vec![id], 0);
+            let settled = home.writes.settle(&member, Settle { edits, wait_ms });
+            settled.await.unwrap().edits[0].status
+        };
+        (home.link.lock()).answered(group, member.did, id, Answer::Saved(2));
+        assert_eq!(status().await, Status::Pending);
+        let proof = Attestation {
+            v: FORMAT_VERSION,
+            group,
+            epoch: 1,
+            base: None,
+            origins: Vec::new(),
+            edits: vec![Attested {
+                id,
+                verdict: Verdict::Saved(2),
+                time_ms: 1,
+            }],
+        };
+        let proof = Signed::new(&proof, &SecretKey::from_seed(&[1; 32]));
+        home.link.lock().note(Note::Attested(proof));
+        assert_eq!(status().await, Status::Saved);
     }
 }

@@ -9,6 +9,7 @@ use crate::Error;
 use crate::api::Change;
 use crate::members::Member;
 use crate::store::edits::{self, Fate, Stored};
+use crate::views::CONFIRM_PATIENCE;
 use crate::views::reports::Accusation;
 
 /// Characters in a report's reason, at most.
@@ -64,7 +65,7 @@ impl Writes {
     }
 
     /// The report of a post in `log`, and the log that it goes to.
-    pub(super) fn report(
+    pub(super) async fn report(
         &self,
         member: &Member,
         (log, post): (GroupId, PostUri),
@@ -74,15 +75,14 @@ impl Writes {
         if text::is_blank(&reason) {
             return Err(Error::Invalid("Say what is wrong with the post.".into()));
         }
-        let (group, standing) = {
-            let mut link = self.link.lock();
-            let group = link.group_around(log);
-            (
-                group,
-                link.seat(group, &member.did).and_then(|it| it.standing),
-            )
-        };
-        if standing != Some(Standing::Active) {
+        let group = self.link.lock().group_around(log);
+        let known = || self.link.lock().seat(group, &member.did)?.standing;
+        // If this server cannot find out where they stand, the host decides.
+        let is_sure = known().is_some()
+            || (self.views.visit(member, group, CONFIRM_PATIENCE).await)
+                .is_ok_and(|it| it.confirmed);
+        let standing = known();
+        if is_sure && standing != Some(Standing::Active) {
             let why = match standing {
                 Some(Standing::Banned) => {
                     "You are banned from this group, and cannot report its posts."

@@ -58,6 +58,7 @@ impl Writes {
     async fn send_again(&self, member: &Member, request: Resend) -> Result<Written, Error> {
         let premises = &self.premises(member);
         let stored = self.own_edit(member, request.edit).await?;
+        self.check_no_old_copy(member, stored.clone()).await?;
         let fetched = if let Action::Revise { post, .. } = stored.edit.action
             && !stored.stands()
         {
@@ -83,20 +84,35 @@ impl Writes {
             let nonce = again.composed.0.resends.map(Nonce::of_copies);
             return self.found(member, profile.clone(), nonce).await;
         }
-        let Some(edit) = again.unsent else {
+        let reason = self.db.read(move |db| {
+            let Some(old) = resends::unsaved_reason(db, stored)? else {
+                return Ok(None);
+            };
+            Ok(Some((old.edit.action.clone(), resends::first_id(db, old)?)))
+        });
+        let reason = reason.await?;
+        if again.unsent.is_none() && reason.is_none() {
             let edits = self.submit(member, again.group, again.composed).await?;
             return Ok(edits.into());
-        };
+        }
         // They are stored together, so that no failure leaves the edit abandoned and without its copy.
         let prepare = |it| self.intake.prepare(&member.device, Some(again.group), it);
-        let abandonment = prepare(writing(Action::Abandon { edit }))?;
-        let (copy, parts) = again.composed;
+        let abandon = |edit| prepare(writing(Action::Abandon { edit }));
+        let mut all = Vec::from_iter(again.unsent.map(abandon).transpose()?);
+        let (before, (copy, parts)) = (all.len(), again.composed);
         let copy = Prepared {
             parts,
             ..prepare(copy)?
         };
-        let mut edits = self.intake.accept(vec![abandonment, copy]).await?;
-        Ok(edits.split_off(1).into())
+        let edit = copy.stored.id();
+        all.push(copy);
+        if let Some((Action::GiveReason { reason, .. }, first)) = reason {
+            all.push(prepare(Writing {
+                resends: Some(first),
+                ..writing(Action::GiveReason { edit, reason })
+            })?);
+        }
+        Ok(self.intake.accept(all).await?.split_off(before).into())
     }
 
     /// Refuses a post that someone else may deliver, unless the host confirms that it has not saved it.

@@ -85,6 +85,7 @@ mod tests {
                 group,
                 change,
                 once,
+                first: false,
             };
             let written = home.writes.write(&member, request).await;
             written.map(|it| (it.edits[0].group, it.edits[0].id))

@@ -142,7 +142,7 @@ async function writeClosing(input) {
   const offer = async () => {
     for (let tries = 0; ; tries++) {
       try {
-        return await call("write", keyed);
+        return await call("write", { ...keyed, first: tries === 0 });
       } catch (error) {
         if (!(error instanceof Unanswered)) throw error;
         if (tries === 0)

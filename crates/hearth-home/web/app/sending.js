@@ -78,12 +78,17 @@ async function offer(post) {
     throw new Error(NOT_SHUT_OUT);
   }
   if (!connection()) throw new Unanswered();
-  const { draft, form, once } = post;
+  const { draft, form, once, isOffered } = post;
   change(post, { isOffered: true });
   const files = await encode(draft.files);
   await call(
     "write",
-    inputOf(form, { "change/post/text": draft.text, "change/post/files": files, once }),
+    inputOf(form, {
+      "change/post/text": draft.text,
+      "change/post/files": files,
+      once,
+      first: !isOffered,
+    }),
   );
 }
 

@@ -1,4 +1,4 @@
-//! Finding one author's posts in a log.
+//! Finding one author's posts in a log, or all their entries.
 //!
 //! Every writer of a group asks for theirs. If each call searched the log itself, those that had to wait would
 //! have more to search, and in a busy group the work would grow faster than it was done.
@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
 use hearth_core::wire::Problem;
-use hearth_core::{Did, EditId, Effect, Entry, GroupId, PostAt, Seq, limits};
+use hearth_core::{Did, Effect, Entry, GroupId, Seq, limits};
 use hearth_replica::machine::GroupReader;
 
 use super::access::unreadable;
@@ -15,10 +15,7 @@ use super::stretches::{Notes, Stretches};
 
 pub(super) type Authors = Stretches<Bylines>;
 
-/// A post's entry, id and place.
-type Found = (Seq, EditId, PostAt);
-
-/// For each entry of a stretch, a short hash of its author if it is a post, and else 0.
+/// For each entry of a stretch, a short hash of its author, which is odd if it is a post.
 pub(super) struct Bylines {
     after: Seq,
     hashes: Vec<u32>,
@@ -30,10 +27,10 @@ impl Bylines {
         self.hasher.hash_one(author) as u32 | 1
     }
 
-    /// The numbers of the author's posts, and now and then of someone else's.
-    fn like(&self, author: &Did) -> impl Iterator<Item = Seq> {
-        let (own, all) = (self.hash_of(author), (self.after + 1..).zip(&self.hashes));
-        all.filter_map(move |(seq, hash)| (*hash == own).then_some(seq))
+    /// The numbers of the author's posts, or of `all` their entries, and now and then of someone else's.
+    fn like(&self, author: &Did, all: bool) -> impl Iterator<Item = Seq> {
+        let (own, each) = (self.hash_of(author), (self.after + 1..).zip(&self.hashes));
+        each.filter_map(move |(seq, hash)| (*hash | u32::from(all) == own).then_some(seq))
     }
 }
 
@@ -55,10 +52,8 @@ impl Notes for Bylines {
 
     fn note(&mut self, entry: &Entry) -> bool {
         let is_next = entry.seq == self.head() + 1;
-        let hash = match entry.effect {
-            Effect::Post(_) => self.hash_of(&entry.author),
-            _ => 0,
-        };
+        let is_post = matches!(entry.effect, Effect::Post(_));
+        let hash = self.hash_of(&entry.author) - u32::from(!is_post);
         self.hashes.extend(is_next.then_some(hash));
         is_next
     }
@@ -69,31 +64,32 @@ impl Notes for Bylines {
 }
 
 impl Authors {
-    /// The posts of `author` after one entry and up to another, and where the search ended. That is sooner
+    /// The posts of `author`, or `all` their entries, after one entry and up to another, and where the search ended. That is sooner
     /// if they are too many for one reply.
-    pub(super) fn posts_by(
+    pub(super) fn entries_by(
         &self,
         group: &GroupReader,
         log: (GroupId, u32),
-        author: &Did,
+        (author, all): (&Did, bool),
         (mut reached, last): (Seq, Seq),
-    ) -> Result<(Seq, Vec<Found>), Problem> {
+    ) -> Result<(Seq, Vec<Entry>), Problem> {
         let mut seqs = Vec::new();
         while reached < last && seqs.len() <= limits::CALL_ITEMS {
             self.look(group, log, (reached, last), |bylines, end| {
                 let searched = std::mem::replace(&mut reached, end) + 1..=end;
-                seqs.extend(bylines.like(author).filter(|seq| searched.contains(seq)));
+                seqs.extend(
+                    bylines
+                        .like(author, all)
+                        .filter(|seq| searched.contains(seq)),
+                );
             })?;
         }
         if seqs.len() > limits::CALL_ITEMS {
             seqs.truncate(limits::CALL_ITEMS);
             reached = seqs.last().copied().unwrap_or(reached);
         }
-        let own = |entry: Entry| match entry.effect {
-            Effect::Post(post) if entry.author == *author => Some((entry.seq, entry.id, post.at)),
-            _ => None,
-        };
-        let entries = group.entries(&seqs).map_err(unreadable)?;
-        Ok((reached, entries.into_iter().filter_map(own).collect()))
+        let mut entries = group.entries(&seqs).map_err(unreadable)?;
+        entries.retain(|it| it.author == *author);
+        Ok((reached, entries))
     }
 }

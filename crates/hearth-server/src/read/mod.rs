@@ -15,6 +15,7 @@ mod errands;
 mod fresh;
 mod limits;
 mod listing;
+mod own_edits;
 mod replica;
 mod rounds;
 mod source;

@@ -226,6 +226,7 @@ fn save(
         group,
         change,
         once,
+        first: false,
     })?;
     let settle = Settle {
         edits: written.edits.iter().map(|it| it.id).collect(),

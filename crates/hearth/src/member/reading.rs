@@ -189,10 +189,15 @@ pub(super) fn show_post(post: &Post) -> io::Result<()> {
         None => output::line(format!("  ({})", output::word(&post.status)))?,
     }
     attachments::show(&post.attachments)?;
-    if !post.reactions.is_empty() {
+    if !post.reactions.is_empty() || post.uncounted {
         let counts = post.reactions.iter();
         let counts = counts.map(|given| format!("  {} {}", given.emoji, given.count));
-        output::line(format!("  reactions:{}", counts.collect::<String>()))?;
+        let more = if post.uncounted {
+            "  (and maybe more)"
+        } else {
+            ""
+        };
+        output::line(format!("  reactions:{}{more}", counts.collect::<String>()))?;
     }
     Ok(())
 }

@@ -64,6 +64,7 @@ mod proofs;
 mod published;
 mod reads;
 mod recovering;
+mod refetching;
 mod refilling;
 mod rehearsing;
 mod rejections;

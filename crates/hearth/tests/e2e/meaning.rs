@@ -13,6 +13,7 @@ fn request(group: Option<&str>, change: &Value) -> WriteOnce {
         group: group.map(Into::into),
         change: serde_json::from_value(change.clone()).unwrap(),
         once: Some(change.to_string()),
+        first: false,
     }
 }
 

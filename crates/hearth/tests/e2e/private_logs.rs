@@ -315,3 +315,30 @@ fn a_report_is_found_and_closed_behind_a_thousand_later_ones() {
     let older = owner.fresh(&["reports", group, "--before", "1001"]);
     assert!(older.column("reports", "reason").is_empty() && older["before"].is_null());
 }
+
+#[test]
+fn replies_and_reactions_to_posts_that_are_not_held_are_queued_and_find_their_logs() {
+    let mut dev = Dev::start();
+    let (owner, holder) = dev.members();
+    let group = &owner.found_with(&[&holder]);
+    open_back_room(&owner, group, &[&holder]);
+    holder.fresh(&["read", group, "back"]);
+    holder.fresh(&["read", group, "general"]);
+    dev.go_offline("home-b");
+    let posts = ["general", "back"].map(|it| (it, owner.ok(&["post", group, it, "hello"])));
+    for (channel, post) in &posts {
+        let uri = &post.text("uri");
+        holder.queue(&["post", group, channel, "a reply", "--reply-to", uri]);
+        holder.queue(&["react", uri, "👍", "--group", group]);
+        holder.queue(&["react", uri, "🔥", "--group", group]);
+        holder.queue(&["unreact", uri, "🔥", "--group", group]);
+    }
+    dev.go_online("home-b");
+    holder.ok(&["flush"]);
+    for (channel, _) in posts {
+        let read = owner.fresh(&["read", group, channel]);
+        assert_eq!(read.column("posts", "text"), ["hello", "a reply"]);
+        let given = json!([{"emoji": "👍", "count": 1}]);
+        assert_eq!(read["posts"][0]["reactions"], given);
+    }
+}

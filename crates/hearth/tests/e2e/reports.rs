@@ -153,3 +153,45 @@ fn a_moderators_pages_finish_loading_before_the_first_report_and_count_it_afterw
     reporter.ok(&["report", post, "an advert"]);
     eventually("it counts the report", || shows(true));
 }
+
+#[test]
+fn a_device_that_has_not_read_the_group_can_report() {
+    let mut dev = Dev::start();
+    let ((owner, reporter), phone) = (dev.members(), dev.add_home("phone"));
+    let group = &owner.found_with(&[&reporter]);
+    let post = &owner.post(group, "cheap watches");
+    crate::keys::add_device(&reporter, &phone);
+    phone.ok(&["report", post, "an advert", "--group", group]);
+    assert_eq!(reasons(&owner, group), ["an advert"]);
+}
+
+#[test]
+fn a_report_whose_text_a_seal_withholds_is_still_listed() {
+    let mut dev = Dev::start();
+    let ((owner, reporter), away) = (dev.members(), dev.add_home("away"));
+    let group = &owner.found_with(&[&reporter, &away]);
+    owner.ok(&[
+        "role",
+        "create",
+        group,
+        "staff",
+        "--permissions",
+        "hide,ban",
+    ]);
+    owner.ok(&["role", "give", group, "staff", &away.did()]);
+    let report = |text| reporter.ok(&["report", &owner.post(group, text), "an advert"]);
+    report("watches");
+    assert_eq!(reasons(&away, group).len(), 1);
+    dev.back_up_host();
+    report("pills");
+    dev.kill("away");
+    dev.lose_all_since_the_backup();
+    eventually("both are listed in the new epoch", || {
+        let listed = owner.run(&["reports", group, "--json"]);
+        listed.code == 0 && {
+            let listed = listed.json();
+            let reasons = listed.column("reports", "reason");
+            listed["stale"] == false && reasons.len() == 2 && reasons[0].is_null()
+        }
+    });
+}

@@ -102,6 +102,7 @@ fn a_write_with_a_key_is_made_once_even_across_a_crash() {
             group: Some(group.clone()),
             change: serde_json::from_value(change).unwrap(),
             once: Some(key.into()),
+            first: false,
         };
         a.api().call(&request).unwrap().edits[0].id
     };
@@ -421,4 +422,24 @@ fn a_rejected_revision_is_not_sent_over_a_later_one_from_another_device() {
         a.fails(&["resend", &old.text("id")])
             .contains("changed this again")
     );
+}
+
+#[test]
+fn a_ban_is_sent_again_with_its_reason() {
+    let mut dev = Dev::start();
+    let ((owner, moderator), spammer) = (dev.members(), dev.add_home("spammer"));
+    let group = &owner.found_with(&[&moderator, &spammer]);
+    let ban = ["ban", group, &spammer.did(), "--reason", "adverts"];
+    let rejected = moderator.expect(REJECTED, &ban);
+    owner.ok(&["role", "create", group, "staff", "--permissions", "ban"]);
+    owner.ok(&["role", "give", group, "staff", &moderator.did()]);
+    moderator.ok(&["resend", &rejected.text("id"), "--yes"]);
+    moderator.ok(&["flush"]);
+    let ask = hearth_home::api::GetReason {
+        group: group.clone(),
+    };
+    eventually("they are told why", || {
+        let given = spammer.api().call(&ask);
+        given.is_ok_and(|it| it.reason.as_deref() == Some("adverts"))
+    });
 }

@@ -53,6 +53,7 @@ fn writes_that_share_syncs_outlast_a_crash_once_each_and_in_each_writers_order()
                 group: request.group,
                 change: request.change,
                 once: Some(text),
+                first: false,
             };
             api.call(&request).unwrap().edits[0].id
         });

@@ -255,3 +255,21 @@ fn a_token_for_one_group_repeats_its_reply_while_the_host_is_away() {
     assert_eq!(write("first").1["edits"][0]["id"], first["edits"][0]["id"]);
     assert_ne!(write("second").0, 403);
 }
+
+#[test]
+fn no_once_of_another_program_meets_that_of_a_token_for_one_group() {
+    let dev = Dev::start();
+    let (ann, _) = dev.members();
+    let group = &ann.found_with(&[]);
+    let write = |program: &Program, once: &str, text| {
+        let input = json!({"group": group, "once": once, "change": say(text)});
+        program.ok("write", input)["edits"][0].text("id")
+    };
+    write(&Program::of(&ann, &[]), &format!("{group} today"), "rain");
+    ann.ok(&["token", "revoke", "bot"]);
+    let rota = Program::of(&ann, &["--group", group]);
+    let first = write(&rota, "today", "Bob cooks");
+    assert_eq!(write(&rota, "today", "Bob cooks"), first);
+    ann.ok(&["flush"]);
+    assert_eq!(ann.texts(group), ["rain", "Bob cooks"]);
+}

@@ -180,10 +180,7 @@ fn no_count_of_reactions_has_a_giver_whom_a_ban_hides() {
     dev.go_offline("home-b");
     let held = b.ok(&["read", group, "--limit", "1"]);
     let shown = &held["posts"][0]["reactions"];
-    assert!(
-        held["stale"] == true && (*shown == due || *shown == json!([])),
-        "{held}"
-    );
+    assert!(held["stale"] == true && *shown == due, "{held}");
 }
 
 #[test]

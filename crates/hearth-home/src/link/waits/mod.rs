@@ -14,7 +14,7 @@
     reason = "each id in its indexes is that of a waiter, and each key that of a queue"
 )]
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use hearth_core::{Did, EditId, Effect, Entry, GroupId, Retry, Wait};
@@ -76,6 +76,8 @@ pub(crate) struct Facts {
     /// Whether it returns, and so is sent in a run of its own.
     pub(crate) returns: bool,
     pub(crate) is_stranded: bool,
+    /// How long ago it was written.
+    pub(crate) age: Duration,
 }
 
 #[derive(Debug)]
@@ -142,6 +144,8 @@ pub(crate) struct Waits {
     stranded: Vec<EditId>,
     woken: BTreeMap<EditId, bool>,
     restrictions: BTreeMap<EditId, Restriction>,
+    /// Those who have waited in vain for something since the host was last away.
+    disappointed: HashSet<Pair>,
     /// The edits that are in the client's order, and not yet on disk. They cannot be listed as lost.
     pub(crate) staged: BTreeSet<EditId>,
 }
@@ -336,6 +340,7 @@ impl Waits {
     /// The host is back. While it was away nobody else could return either, so patience begins anew.
     /// It does so only a few times, or on a link that often breaks nothing would be lost.
     pub(crate) fn reconnected(&mut self, now: Instant) {
+        self.disappointed.clear();
         for queue in self.queues.values_mut() {
             if !queue.is_lost && queue.renewals < RENEWALS {
                 (queue.since, queue.renewals) = (now, queue.renewals + 1);
@@ -412,7 +417,10 @@ impl Waits {
         let after = facts.after.filter(|it| it.0 == awaited);
         let Some((before, local, moves)) = after else {
             return match self.is_blocked(awaited, named.map_or(Local::Other, |it| it.1)) {
-                true => self.block(now, id, Awaited::Edit(awaited), None),
+                true => {
+                    self.block(now, id, Awaited::Edit(awaited), None);
+                    self.backdate(now, pair, awaited, facts.age);
+                }
                 false => self.queue_behind(now, facts, awaited),
             };
         };
@@ -571,6 +579,20 @@ impl Waits {
         }
     }
 
+    /// The client may have held an edit back behind one that has waited in vain. What it lacks was missing
+    /// all that time too, so its wait counts from when it was written, `age` ago.
+    fn backdate(&mut self, now: Instant, pair: Pair, awaited: EditId, age: Duration) {
+        if self.disappointed.contains(&pair) && !self.waiters.contains_key(&awaited) {
+            let (key, written) = (
+                (pair.0, Awaited::Edit(awaited)),
+                now.checked_sub(age.min(PATIENCE)),
+            );
+            let queue = self.queues.get_mut(&key).expect("the edit is parked");
+            queue.since = queue.since.min(written.unwrap_or(now));
+            self.is_missing(now, key);
+        }
+    }
+
     fn block(&mut self, now: Instant, id: EditId, awaited: Awaited, ahead: Option<EditId>) {
         self.park(now, id, awaited, Cause::Needs(ahead));
         if awaited != Awaited::Founding {
@@ -653,6 +675,7 @@ impl Waits {
         queue.is_lost |= now >= queue.since + PATIENCE;
         if queue.is_lost {
             for id in queue.edits.clone() {
+                self.disappointed.insert(self.waiters[&id].pair);
                 self.strand(id);
             }
         }

@@ -26,6 +26,8 @@ fn number(id: EditId) -> usize {
 struct Scene {
     waits: Waits,
     now: Instant,
+    /// When all the edits were written.
+    written: Instant,
     names: Vec<Option<usize>>,
     /// The first edit is a join, without which the host would reject the others.
     begins_with_join: bool,
@@ -46,9 +48,11 @@ struct Scene {
 impl Scene {
     fn new(names: impl IntoIterator<Item = Option<usize>>) -> Self {
         let names = Vec::from_iter(names);
+        let now = Instant::now();
         Self {
             waits: Waits::default(),
-            now: Instant::now(),
+            now,
+            written: now,
             client: (0..names.len()).map(|it| (it, false)).collect(),
             names,
             begins_with_join: false,
@@ -107,6 +111,7 @@ impl Scene {
             can_unchain: true,
             returns: false,
             is_stranded: self.stranded.contains(&edit),
+            age: self.now - self.written,
         }
     }
 
@@ -239,6 +244,7 @@ fn an_edit_that_is_reviewed_while_the_one_it_names_is_being_tried_is_lost_with_t
     let review = |waits: &mut Waits, now| {
         for edit in waits.take_unreviewed(now) {
             let facts = Facts {
+                age: Duration::ZERO,
                 id: edit,
                 after: None,
                 names: Vec::from_iter((edit == id(1)).then_some((id(0), Local::Pending))),
@@ -433,4 +439,20 @@ fn a_text_is_listed_as_lost_only_once_it_is_on_disk() {
     waits.staged.remove(&text);
     waits.hold(now, pair, text, private);
     assert_eq!(waits.take_stranded(), [text]);
+}
+
+/// So it is with pins to one list.
+#[test]
+fn edits_that_the_client_holds_behind_each_other_are_lost_together() {
+    let mut scene = Scene::new((0..4).map(|it| Some(FOREIGN + it)));
+    scene.client.retain(|edit, _| *edit == 0);
+    scene.run(PATIENCE - Duration::from_secs(1));
+    assert!(scene.stranded.is_empty());
+    for next in 1..4 {
+        scene.run(Duration::from_secs(3));
+        assert_eq!(scene.stranded.len(), next);
+        scene.client.insert(next, true);
+    }
+    scene.run(Duration::from_secs(3));
+    assert_eq!(scene.stranded.len(), 4);
 }

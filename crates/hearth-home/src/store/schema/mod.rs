@@ -139,6 +139,8 @@ const FORMATS: &[(u32, &[&str])] = &[
             include_str!("14-gaps.sql"),
             // Which mentions have been notified.
             include_str!("14-told.sql"),
+            // Which edits an earlier release may have had.
+            include_str!("14-inherited.sql"),
         ],
     ),
 ];

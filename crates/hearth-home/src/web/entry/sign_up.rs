@@ -283,6 +283,7 @@ impl App {
                             group,
                             change,
                             once,
+                            first: false,
                         },
                     )
                     .await?

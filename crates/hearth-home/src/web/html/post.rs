@@ -236,7 +236,7 @@ fn reactions(group: &Group, shown: &Shown) -> Markup {
     html! {
         @for reaction in shown.post.reactions.iter().filter(|it| !group.is_blocked_reaction(shown, &it.emoji)) {
             (react(group, shown, &reaction.emoji)
-                .button("reaction", html! { bdi { (reaction.emoji) } " " (reaction.count) }))
+                .button("reaction", html! { bdi { (reaction.emoji) } " " (reaction.count) @if shown.post.uncounted { "+" } }))
         }
     }
 }

@@ -59,7 +59,7 @@ async fn queue(
     let open = Vec::from_iter(
         all.iter()
             .rev()
-            .filter(|it| !it.post.is_withdrawn())
+            .filter(|it| !it.post.is_taken_down())
             .take(REPORTS),
     );
     for report in &open {

@@ -167,13 +167,7 @@ impl Resident {
             Asked::Post(_, call) => Call::clone(call),
             Asked::Posts(sweep) => {
                 let cursor = sweep.cursor().expect("the sweep is not over");
-                GetOwnPosts {
-                    versions: false,
-                    group,
-                    cursor,
-                    rejected: Vec::new(),
-                }
-                .into_call()
+                GetOwnPosts::after(group, cursor).into_call()
             }
         };
         let token = client.call(call, Some(&self.devices[&did]));

@@ -50,6 +50,21 @@ impl Writer {
         self.queue(member, action, None)
     }
 
+    /// The same with this nonce.
+    pub(crate) fn write_with_nonce(
+        &mut self,
+        member: &Device,
+        action: Action,
+        nonce: hearth_core::Nonce,
+    ) -> EditId {
+        let writing = Writing {
+            nonce: Some(nonce),
+            ..Writing::new(action, now_us())
+        };
+        let client = self.connection.client();
+        client.write(member, Some(self.group), writing).unwrap()
+    }
+
     /// Queues a post.
     pub(crate) fn post(&mut self, member: &Device, text: &str, parent: Option<EditId>) -> EditId {
         let body = record(text);
@@ -73,10 +88,9 @@ impl Writer {
     }
 
     fn queue(&mut self, member: &Device, action: Action, body: Option<Blob>) -> EditId {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
         let writing = Writing {
             body,
-            ..Writing::new(action, now.as_micros() as u64)
+            ..Writing::new(action, now_us())
         };
         let client = self.connection.client();
         client.write(member, Some(self.group), writing).unwrap()
@@ -164,4 +178,9 @@ impl Writer {
 
 fn record(text: &str) -> Blob {
     Blob::of(&Record::post(text.to_owned(), Salt(rand::random())))
+}
+
+fn now_us() -> u64 {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+    now.as_micros() as u64
 }
