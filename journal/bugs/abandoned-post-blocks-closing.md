@@ -7,3 +7,4 @@
 - **Test:** `damage::a_post_that_needs_a_block_that_no_node_has_waits_and_stops_nothing_else` now also sends a saved, an abandoned and a retracted post again.
 - **Cost.** For each post to such a channel, the thread that proposes reads up to three rows, which may be on disk. Other edits cost nothing more.
 - **What is left.** A run is stopped whole. A withdrawn post that shares one with a post that still waits gets its verdict only once that is withdrawn too, or the channel is closed.
+  That has ended since: `remainder`, in the same file, proposes the withdrawn posts of a stopped run by themselves.

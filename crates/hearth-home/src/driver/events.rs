@@ -469,6 +469,9 @@ impl Link {
 
     fn advanced(&mut self, group: GroupId, last: Seq, entries: Vec<Applied>, source: Source) {
         self.heed_entries(group, &entries, source);
+        if source == Source::Peer {
+            self.close_channels_after(group, &entries);
+        }
         let core = self.client().view(group).and_then(View::core);
         let is_private = core.is_some_and(|it| !it.is_public());
         if let Some(followed) = self.followed(group) {

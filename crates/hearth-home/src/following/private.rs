@@ -1,7 +1,8 @@
 //! How the logs of private channels are tied to their groups here.
 
 use hearth_client::{Applied, View};
-use hearth_core::{Did, Effect, GroupId, MemberNo};
+use hearth_core::page::{Member, PAGE_ROWS};
+use hearth_core::{Did, Effect, GroupId, MemberNo, Page, PageKey};
 
 use crate::link::{Link, Note};
 use crate::store::seen_names::SeenName;
@@ -59,6 +60,41 @@ impl Link {
         }
     }
 
+    /// Shuts members out of the private logs that a group's view no longer lets them read, if these entries may have
+    /// changed that. The host says so in each log itself, but a peer gives no such log to someone who has lost it.
+    pub(crate) fn close_channels_after(&mut self, group: GroupId, entries: &[Applied]) {
+        let takes = |it: &Applied| {
+            matches!(
+                it.entry.effect,
+                Effect::AssignRole { .. }
+                    | Effect::Role { .. }
+                    | Effect::Owner { .. }
+                    | Effect::Standing { .. }
+            )
+        };
+        if group.is_channel() || !entries.iter().any(takes) {
+            return;
+        }
+        for did in self.seated(group) {
+            let is_out = self.seat(group, &did).is_some_and(|it| it.is_past());
+            let Some(view) = self.connection.peek().view(group) else {
+                return;
+            };
+            let (row, mut lost) = (row_of(view, &did), Vec::new());
+            if let Some(core) = view.core() {
+                let reads = |it| row.is_none_or(|(number, row)| core.lets_read(it, number, row));
+                let logs = core.private_logs(group).map(|it| it.0);
+                lost.extend(logs.filter(|it| is_out || !reads(*it)).map(|it| it.log()));
+            }
+            for log in lost {
+                if self.view_for(log, &did).is_some() {
+                    self.refuse(log, did);
+                    self.follow(log, None);
+                }
+            }
+        }
+    }
+
     /// Reviews them for whomever these entries may have let in.
     pub(crate) fn review_channels_after(&mut self, group: GroupId, entries: &[Applied]) {
         self.note_names(group, Some(entries));
@@ -80,4 +116,14 @@ impl Link {
             }
         }
     }
+}
+
+/// A member's number and row, if a view holds that.
+fn row_of<'a>(view: &'a View, did: &Did) -> Option<(MemberNo, &'a Member)> {
+    view.pages().find_map(|held| match held {
+        (PageKey::Members(page), Page::Members(rows)) => {
+            (page * PAGE_ROWS..).zip(rows).find(|it| it.1.did == *did)
+        }
+        _ => None,
+    })
 }

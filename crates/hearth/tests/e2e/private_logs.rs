@@ -342,3 +342,29 @@ fn replies_and_reactions_to_posts_that_are_not_held_are_queued_and_find_their_lo
         assert_eq!(read["posts"][0]["reactions"], given);
     }
 }
+
+#[test]
+fn a_holder_who_hears_only_from_a_peer_that_their_role_is_taken_loses_the_channel() {
+    let mut dev = Dev::start();
+    let (owner, bob) = dev.members();
+    let group = &owner.found_with(&[&bob]);
+    open_back_room(&owner, group, &[&bob]);
+    owner.ok(&["post", group, "back", "for the staff"]);
+    bob.add_peer(&owner);
+    bob.fresh(&["members", group]);
+    let read = bob.fresh(&["read", group, "back"]);
+    assert_eq!(read.column("posts", "text"), ["for the staff"]);
+    dev.go_offline("home-b");
+    owner.ok(&["role", "take", group, "staff", &bob.did()]);
+    eventually("the channel is shut", || {
+        bob.run(&["peer", "sync"]);
+        !(bob.run(&["read", group, "back"]).out).contains("for the staff")
+    });
+    dev.until_erased("home-b", "for the staff");
+
+    owner.ok(&["role", "give", group, "staff", &bob.did()]);
+    dev.go_online("home-b");
+    eventually("it opens again", || {
+        (bob.run(&["read", group, "back"]).out).contains("for the staff")
+    });
+}

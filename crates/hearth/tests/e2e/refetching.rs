@@ -142,3 +142,20 @@ fn resend_finds_the_copy_that_an_unsynced_device_of_an_old_release_has_made() {
     });
     eventually("it is saved", || a.texts(group) == ["other"]);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_restored_server_sends_no_post_that_was_retracted_while_it_was_queued() {
+    let mut dev = Dev::start();
+    let (a, b) = dev.members();
+    let group = &b.found_with(&[&a]);
+    a.texts(group);
+    dev.go_offline(HOME);
+    let post = a.queue(&["post", group, "general", "regretted"]);
+    dev.back_up_accounts();
+    a.queue(&["retract", &post.text("uri")]);
+    dev.lose_and_restore(&[]);
+    dev.restart(HOME);
+    a.verdict(&post);
+    assert!(b.texts(group).is_empty(), "known issue");
+}
