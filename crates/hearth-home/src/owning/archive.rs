@@ -69,13 +69,9 @@ impl Owning {
                 edit: self.link.lock().state_of(&stored),
             })
         });
-        let mut records = Vec::from_iter(records);
-        // Those have no place among the edits, so their dates decide.
-        let before = records.len();
-        records.extend(recovered);
-        if records.len() > before {
-            records.sort_by_key(|it| it.edit.id);
-        }
+        // Those that were fetched or imported have come in any order.
+        let mut records = Vec::from_iter(recovered.chain(records));
+        records.sort_by_key(|it| it.edit.id);
         Ok(Records { records })
     }
 

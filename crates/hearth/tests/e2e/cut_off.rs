@@ -12,7 +12,7 @@ use crate::harness::{Cli, Dev, Fields, MockPeer, Question, eventually};
 use crate::host_keys::{attested_serial, key_of, replace_key};
 
 /// A receipt with its attestation.
-fn forge(
+pub(crate) fn forge(
     (group, epoch): (GroupId, u32),
     (id, verdict): (EditId, Verdict),
     key: &SigningKey,

@@ -4,8 +4,8 @@ use std::fs;
 
 use hearth_core::Frame;
 use hearth_core::{
-    Attestation, EditId, GroupId, Hash, PublicKey, Receipt, SecretKey, Signed, SigningKey, Verdict,
-    Warrant, cbor,
+    Attestation, EditId, GroupId, Hash, PublicKey, SecretKey, Signed, SigningKey, Verdict, Warrant,
+    cbor,
 };
 use serde::Deserialize;
 use serde_json::Value;
@@ -157,15 +157,7 @@ fn a_peer_who_holds_the_old_signing_key_is_no_longer_believed() {
     let mut honest = MockPeer::dial(&b, &a.root(), &[group]).unwrap();
     let frames: Vec<Frame> = honest.ask(Question::Frames { group, after: seq });
     let header = frames[0].header.unverified().unwrap();
-    let receipt = Receipt {
-        v: header.v,
-        group,
-        epoch: header.epoch,
-        id: queued.text("id").parse().unwrap(),
-        verdict: Verdict::Saved(99),
-        attestation: None,
-        kept: true,
-    };
+    let saved = (queued.text("id").parse().unwrap(), Verdict::Saved(99));
     let tell = |key: &SigningKey| {
         let frame = Frame {
             header: Signed::new(&header, key),
@@ -173,7 +165,7 @@ fn a_peer_who_holds_the_old_signing_key_is_no_longer_believed() {
         };
         let lies = Lies {
             frames: vec![frame],
-            receipts: vec![Signed::new(&receipt, key)],
+            receipts: vec![crate::cut_off::forge((group, header.epoch), saved, key)],
             ..Lies::default()
         };
         assert!(lies.tell(&a, &b.root(), group));
