@@ -26,3 +26,14 @@ One hold stays: a live post waits here for a post of the backlog. That wait can 
 A queue whose next edit has no text asks for up to 512 KiB, and stands aside until that is lent. A text leaves memory with its run. At most 32 queues have a loan, and a further one takes the oldest loan that has arrived. So no queue that is stuck can keep another from the disk.
 
 A new text stays in memory if its size times the number of pending edits is at most 4 MiB. That needs no count of bytes, which every way out of the outbox would have had to keep. A short outbox behaves as before, and a million pending edits hold under 48 MiB of texts.
+
+## Measured
+
+These are single runs of the stories, on a build for tests and a crowded machine.
+
+| Story | Before | Now |
+|---|---|---|
+| 160,000 posts from sixteen writers | One saved in about twenty seconds, and no retraction stored | All saved after 37 s, and a retraction stored in under 0.1 s |
+| 10,000 posts of 60 kB in 512 MiB | Killed after about 7,000, and at each start | Never killed |
+
+We had guessed that the plans were all that held up the retraction. Once they were cheap, it [waited for the disk](bugs/retraction-waits-for-a-drain.md) instead.

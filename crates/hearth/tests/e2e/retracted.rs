@@ -276,7 +276,12 @@ fn retracting_everything_takes_a_recovered_post_that_the_host_has_lost() {
     let (old, b) = dev.members();
     let group = &b.found_with(&[&old]);
     dev.back_up_host();
-    old.post(group, TEXT);
+    // These share a run, so they are recovered without their edits.
+    old.texts(group);
+    dev.go_offline("home-a");
+    old.queue_posts(group, 2);
+    dev.go_online("home-a");
+    old.ok(&["flush"]);
     let new = recovered(&mut dev, &old, "new");
     dev.kill("home-a");
     eventually("it is fetched", || new.run(&["fetch-records"]).code == 0);
@@ -284,10 +289,10 @@ fn retracting_everything_takes_a_recovered_post_that_the_host_has_lost() {
     eventually("it is lost", || {
         new.ok(&["records", "--group", group])
             .column("records", "status")
-            == ["lost"]
+            == ["lost"; 2]
     });
     let retracted = new.ok(&["retract-all", group]);
-    assert_eq!(retracted.column("edits", "status"), ["saved"]);
+    assert_eq!(retracted.column("edits", "status"), ["saved"; 2]);
     assert!(new.records(group).is_empty());
 }
 

@@ -447,6 +447,7 @@ impl Waits {
         match (facts.names.iter().find(is_lacking), ahead) {
             (Some(&(name, _)), _) => {
                 self.block(now, id, Awaited::Edit(name), ahead);
+                self.backdate(now, pair, name, facts.age);
                 // The client may have held it back for all the time that the other has waited.
                 if ahead.is_some_and(|it| self.waits_in_vain(it)) {
                     self.strand(id);
