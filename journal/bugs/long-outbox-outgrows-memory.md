@@ -6,4 +6,5 @@
 - **Fix:** An edit can be queued with its text [left on the disk](../long-outboxes.md). The client asks for the next few when their turn comes. A start reads none.
 - **Tests:** `queued_texts_take_no_memory_and_all_arrive_after_a_restart`, which failed before, and three tests of the client in `long_outbox.rs`.
 - **Cost:** Such a text is read again each time that it is sent. The first sending after a start waits for one read.
-- **What is left:** Each pending edit still takes some memory, and a start decodes them all before it answers.
+- **A regression,** found by a model testing this fix. Edits that go in runs of their own, as a paired device's and returning ones do, each had a loan. Their reads ended in any order, so a chain of 600 left backwards and took 25 s where it had taken 0.4. Such edits keep their texts in memory again.
+- **What is left:** Those are read a thousand at a time, and pile up while a host that is in reach gives no verdicts. Each pending edit still takes some memory, and a start decodes them all before it answers.

@@ -311,16 +311,7 @@ impl Client {
 
     /// Queues a run that someone else sealed, to be sent unchanged. Returns its edits.
     pub fn carry(&mut self, submission: Submission) -> Result<Vec<EditId>, Invalid> {
-        self.session
-            .outbox
-            .carry(self.session.now_ms, (submission, false))
-    }
-
-    /// The same for a run of one edit, whose body [stays with the caller](Client::push_unread).
-    pub fn carry_unread(&mut self, submission: Submission) -> Result<Vec<EditId>, Invalid> {
-        self.session
-            .outbox
-            .carry(self.session.now_ms, (submission, true))
+        self.session.outbox.carry(self.session.now_ms, submission)
     }
 
     /// Stops sending an edit, and says no more of it. Returns whether it was queued. If it was sent

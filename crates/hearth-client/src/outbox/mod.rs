@@ -283,7 +283,7 @@ impl Outbox {
     pub(crate) fn carry(
         &mut self,
         now_ms: u64,
-        (submission, is_unread): (Submission, bool),
+        submission: Submission,
     ) -> Result<Vec<EditId>, Invalid> {
         let open = Run::open(&submission.run)?;
         let ids: Vec<_> = open.edits.iter().map(|(id, _)| *id).collect();
@@ -317,7 +317,7 @@ impl Outbox {
                 uncached: body.is_some_and(|body| body.uncached),
                 backlog: submission.backlog,
             };
-            self.add_edit(now_ms, (number, kind), (queued, is_unread), &edit.action);
+            self.add_edit(now_ms, (number, kind), (queued, false), &edit.action);
         }
         Ok(ids)
     }

@@ -149,7 +149,6 @@ impl Link {
         grounds: Option<Grounds>,
     ) -> Result<(), Error> {
         let record = record.filter(|_| !stored.withheld);
-        let is_unread = record.as_ref().is_some_and(|it| !self.may_hold(it));
         self.note_stored(stored);
         let attach = |Body {
                           bytes, uncached, ..
@@ -160,7 +159,7 @@ impl Link {
         };
         let grounds = grounds.map(|it| self.vouch_for(stored, it));
         let (run, bodies) = (stored.run.clone(), Vec::from_iter(record.map(attach)));
-        let submission = Submission {
+        self.client().carry(Submission {
             token: 0,
             run,
             bodies,
@@ -168,11 +167,7 @@ impl Link {
             owes: false,
             grounds: grounds.map(Box::new),
             conditions: None,
-        };
-        match is_unread {
-            true => self.client().carry_unread(submission)?,
-            false => self.client().carry(submission)?,
-        };
+        })?;
         Ok(())
     }
 
