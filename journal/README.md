@@ -34,6 +34,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [rounds-of-checkpoints](rounds-of-checkpoints.md): Storing all shards' checkpoints with a few syncs
 - [caches-off-the-apply-threads](caches-off-the-apply-threads.md): Keeping a hung cache from the log
 - [vouching-for-revisions](vouching-for-revisions.md): How a leader knows that a revision's text is kept
+- [what-is-left-at-the-nodes](what-is-left-at-the-nodes.md): Full caches, images and bad disks, and why they stay
 
 ## Writing under load
 
@@ -115,6 +116,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [whole-network](whole-network.md): The whole network on separate machines
 - [half-network](half-network.md): Half of that network on one machine, change by change
 - [separate-machines](separate-machines.md): Fifteen minutes of faults on separate machines
+- [late-erasure-on-nine-nodes](late-erasure-on-nine-nodes.md): Which servers erase late on nine small nodes
 
 ## Keys and privacy
 
@@ -169,6 +171,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [photo-metadata](photo-metadata.md): Removing a photo's position
 - [a-group-and-its-logs](a-group-and-its-logs.md): A group and its private logs as one thing
 - [restored-servers](restored-servers.md): What a restored personal server may say
+- [long-outboxes](long-outboxes.md): An outbox of many thousands of edits
+- [fetching-own-edits](fetching-own-edits.md): Fetching a member's own edits from the host
 
 ## The web app
 
@@ -206,6 +210,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [simulator](simulator.md): The simulator, and what it found
 - [simulated-overloads](simulated-overloads.md): Simulating an overload
 - [checking-the-first-fixes](checking-the-first-fixes.md): What testers found in 0.3.0 and in the fixes after it
+- [checking-the-second-fixes](checking-the-second-fixes.md): What testers found after the speed work, and in the fixes for that
 - [changed-tests-after-0.3.0](changed-tests-after-0.3.0.md): Whether the tests that changed since are as strict
 - [changed-tests](changed-tests.md): A review of the tests that changed after 9996345b
 - [one-pool](one-pool.md): All tests in one pool
