@@ -59,3 +59,8 @@ Those three also reviewed the tests that the fixes changed. These are weaker tha
 | The catalog's test of hot shards, from the speed work | Nothing checks that evening out keeps hot shards' replicas apart. |
 | `many_posts_of_ones_own_leave_no_later_post_unread` | It supplies the browser's word itself. |
 | The tests that replace four stories | They leave out a later post from the recovered device, the killing of two of five nodes, who is mentioned, and a retraction. The testers' own runs of three of those passed. |
+
+## Testing the second batch
+
+One more model tested 8f23e779, and had seven finds, all in 925a9812. Four were regressions from fetching a member's own edits. [That part was undone](bugs/recovery-leaves-out-edits.md), and their scripts now pass.
+One needs a folder from an unreleased build. The other two are among the [known issues](../known-issues/README.md#personal-servers). No tester has tried the undoing.

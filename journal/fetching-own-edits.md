@@ -13,7 +13,7 @@ Three bugs had one cause: a server lacked edits that its member had signed and t
 ## Runs of several edits
 
 A personal server keeps each edit in a run of its own, and a proof goes only with such a run. An id does not depend on its run, so a restored server signs its own key's edits apart again, and lacks none.
-A recovered server has another key. It keeps the runs that hold one edit, which is what a live edit gets. For the others we weighed two ways, and built neither:
+A recovered server has another key. It first kept the runs that hold one edit, which [was undone](bugs/recovery-leaves-out-edits.md). For the others we weighed two ways, and built neither:
 
 - **A run with stubs,** as exports have. Every part of a personal server would take it as it is. But then anyone could cut a run, and so choose which of its edits are decided, and every replica and auditor would have to read the new form.
 - **A pick from the whole run,** as a witness makes for a hand-over. The host would have to take any edit that way on the word of its author's device. The server would need a table of shared runs, and syncs and exports a form for them.

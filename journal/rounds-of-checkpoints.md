@@ -83,3 +83,21 @@ The slow node's writes of the log took over a second, so other threads must have
 A candidate with a quick disk also allows only for its own disk, so it gives up before such a voter's answer comes, and its patience grows by only 75 ms a term.
 
 Both have [been fixed since](bugs/serial-slow-disk-stops-elections.md). The queued syncs were those of the caches' marks.
+
+## Checked again
+
+These runs were of an optimised build of 8f23e779, side by side on one machine.
+
+[A script](experiments/slow-disk-matrix.py) timed a node's return at 30 posts a second, once for each case. Each cell has the seconds until it was ready, with its own disk slow, and with all three.
+
+| Syncs, ms | Away for a minute | Emptied |
+|---|---|---|
+| 20 | 1; 1 | 5; 5 |
+| 50 | 1; 2, and 3 with 1,024 shards | 9; 9 |
+| 200 | 5; 8 | 39; 39 |
+
+`slow-disks-and-a-cut` was outlasted with seeds 1 to 5, and so were `failover` with seed 927569 and `power-cuts` with seed 103381. All 17 stories of stalls passed.
+
+**The run that first showed the stall still fails** with syncs of 200 ms added on all nodes. It is [`nodes-fail`](experiments/last-check/nodes-fail.toml) with seed 930022.
+We ran it beside a compiler, and then on cores of its own, with the same result. Edits were saved through a kill, a pause and a cut. But after the power cut at second 57, none was saved until the disks became quick at second 100.
+So two later faults found no leader to strike, and 125 and 136 retractions took over 30 s to be hidden, and at most 77. The check of the logs found every entry right. The cause is not known.

@@ -1,9 +1,11 @@
-# `account recover` did not bring back signed edits
+# Open: `account recover` does not bring back signed edits
 
 - **Found by:** a model reading the manual's limits.
-- **How it showed:** A member recovered their account, and the host was then restored from before their posts. Those were listed as `lost`, and never returned.
-- **Cause:** Only records were fetched. To bring an edit back takes its signed run and the host's proof.
-- **Fix:** The host [gives a member their own runs](../fetching-own-edits.md), and the server stores each edit with its proof, as if a paired device had given it.
-- **Test:** `a_recovered_server_brings_back_what_the_host_then_loses`, which failed before. `after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_lost` and two other tests of records without edits now use posts that shared a run, in place of ones that were sent alone.
-- **Cost:** `records` lists by date, since fetched edits come a group at a time. A recovery downloads all the member's edits, and they count towards a signed-up member's room. The host reads one block of evidence for each run.
-- **What is left:** Another key's edits that shared a run, as queued ones do, still come back only as records.
+- **How it shows:** A member recovers their account, and the host is then restored from before their posts. Those are listed as `lost`, and never return.
+- **Cause:** Only records are fetched. To bring an edit back takes its signed run and the host's proof.
+- **The attempt:** In 925a9812 the host [gave a member their own runs](../fetching-own-edits.md), and the server kept those that held one edit. A model that tested it found that worse than the bug.
+  After a loss, an edit came back without the later one that had undone it, if that shared a run. A dismissed moderator had the role again, and posts that `retract-all` had taken down were back, though blank.
+- **It also stored edits without their texts,** and other code takes the one for the other. A paired device then never gave the text, an offline revision was refused, and a member's own file was called retracted.
+- **What stays:** A restored server fetches only its own key's edits, and only those whose text it has or whose post is retracted. So it does not know the `once` of a post that was uncached or has been revised.
+- **Tests:** `a_restored_server_gets_from_its_paired_device_a_text_that_the_host_lacks` failed before. `after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_lost` pins the open bug.
+- **To try:** Keep all of a key's edits or none, by [a pick from the whole run](../fetching-own-edits.md#runs-of-several-edits).

@@ -103,7 +103,8 @@ impl Owning {
             (records, withheld) = (records + whole, withheld + refused);
         }
         if !is_forgotten {
-            self.keep_edits(member, (group, list.epoch), edits).await?;
+            let retracted = list.posts.iter().filter(|it| it.retracted).map(|it| it.id);
+            (self.keep_edits(member, (group, list.epoch), edits, retracted.collect())).await?;
         }
         Ok(FetchedRecords {
             records,

@@ -1,10 +1,12 @@
-//! Fetching the edits that a member has signed, and this server lacks.
+//! Fetching the edits that this server's key has signed since its backup.
 //!
-//! This server keeps each edit in a run of its own, since only so can it bring one back after a loss. It can sign
-//! its own key's apart again. Another key's come back only if they were sent alone, as a live edit is.
+//! This server keeps each edit in a run of its own, since only so can it bring one back after a loss. It can sign only
+//! its own key's apart again. It takes none of another key's, or it could bring one back without the one that undid it.
+
+use std::collections::BTreeSet;
 
 use hearth_core::wire::call::GetAttestations;
-use hearth_core::{Blob, GroupId};
+use hearth_core::{EditId, GroupId};
 
 use super::{Checked, Owning};
 use crate::Error;
@@ -15,35 +17,42 @@ use crate::views::OwnEdit;
 
 impl Owning {
     /// Stores those of a log's edits that are new here, with their proofs. The host has listed them in `epoch`.
+    ///
+    /// One whose text is missing is left for a paired device to give with that text, unless its post is `retracted`.
     pub(super) async fn keep_edits(
         &self,
         member: &Member,
         (group, epoch): (GroupId, u32),
         listed: Vec<OwnEdit>,
+        retracted: BTreeSet<EditId>,
     ) -> Result<(), Error> {
+        let device = member.device.clone();
         let lacking = self.db.read(move |db| {
-            let lacking = |it: OwnEdit| Ok((!edits::exists(db, it.draft.id)?).then_some(it));
-            let lacking = listed.into_iter().filter_map(|it| lacking(it).transpose());
-            lacking.collect::<Result<Vec<_>, Error>>()
-        });
-        let mut checked = Checked {
-            epoch: Some(epoch),
-            ..Checked::default()
-        };
-        for it in lacking.await? {
-            let is_own = it.key == member.device.key.public();
-            let apart = || member.device.seal(Some(group), [&it.draft].into_iter());
-            let run: Option<Blob> = it.alone.clone().or_else(|| is_own.then(apart));
-            if let Some(run) = run {
-                checked.edits.push(Prepared {
-                    stored: Stored::open(run, Fate::Decided(it.verdict))?,
+            let mut lacking = Vec::new();
+            for it in listed {
+                if it.key != device.key.public() || edits::exists(db, it.draft.id)? {
+                    continue;
+                }
+                let run = device.seal(Some(group), [&it.draft].into_iter());
+                let stored = Stored::open(run, Fate::Decided(it.verdict))?;
+                let is_whole = it.edit.action.content().is_none()
+                    || stored.uri().is_some_and(|it| retracted.contains(&it.post))
+                    || stored.record(db)?.is_some();
+                lacking.extend(is_whole.then(|| Prepared {
+                    stored,
                     record: None,
                     parts: Vec::new(),
                     backlog: true,
                     is_guess: false,
-                });
+                }));
             }
-        }
+            Ok(lacking)
+        });
+        let mut checked = Checked {
+            epoch: Some(epoch),
+            edits: lacking.await?,
+            ..Checked::default()
+        };
         if checked.edits.is_empty() {
             return Ok(());
         }

@@ -18,8 +18,6 @@ pub(crate) struct OwnEdit {
     /// The key that signed it.
     pub(crate) key: PublicKey,
     pub(crate) verdict: Verdict,
-    /// Its run, if that holds no other edit.
-    pub(crate) alone: Option<Blob>,
 }
 
 impl Views {
@@ -51,20 +49,18 @@ impl Views {
                 return Err(Invalid::Mismatch("the author or group of a run").into());
             }
             open.verify()?;
-            let alone = (open.edits.len() == 1).then_some(run);
             for ((id, edit), bytes) in open.edits.into_iter().zip(open.run.edits) {
                 let (draft, key) = (Draft { id, bytes }, open.run.key);
-                signed.insert(id, (draft, edit, key, alone.clone()));
+                signed.insert(id, (draft, edit, key));
             }
         }
         let edits = list.edits.iter().map(|it| {
-            let (draft, edit, key, alone) = signed.remove(&it.id)?;
+            let (draft, edit, key) = signed.remove(&it.id)?;
             Some(OwnEdit {
                 draft,
                 edit,
                 key,
                 verdict: it.verdict,
-                alone,
             })
         });
         let edits: Option<_> = edits.collect();

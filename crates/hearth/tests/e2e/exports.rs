@@ -97,12 +97,8 @@ fn a_recovered_record_that_was_damaged_in_its_export_is_refused() {
     let mut dev = Dev::start();
     let (a, _) = dev.members();
     let group = &a.found_with(&[]);
-    // These share a run, so they are recovered without their edits.
-    dev.go_offline("home-a");
-    a.queue(&["post", group, "general", "I owe you 100"]);
-    a.queue(&["post", group, "general", "I owe you 900"]);
-    dev.go_online("home-a");
-    a.ok(&["flush"]);
+    a.post(group, "I owe you 100");
+    a.post(group, "I owe you 900");
     let [second, third] = ["second", "third"].map(|name| recovered(&mut dev, &a, name));
     second.ok(&["fetch-records"]);
     let path = &export(&dev, &second);

@@ -277,11 +277,7 @@ fn after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_los
     a.ok(&["leave", left]);
     a.post(group, "before the backup");
     dev.back_up_host();
-    // These share a run, so their edits cannot be recovered.
-    dev.go_offline("home-a");
-    a.queue_posts(group, 2);
-    dev.go_online("home-a");
-    a.ok(&["flush"]);
+    a.post(group, "after it");
     let (phrase, desk) = (
         a.ok(&["key", "phrase"]).text("phrase"),
         recovered(&mut dev, &a, "desk"),
@@ -306,7 +302,7 @@ fn after_a_restore_a_new_device_gives_back_a_recovered_record_or_lists_it_as_los
         laptop
             .ok(&["records", "--group", group])
             .column("records", "status"),
-        ["saved", "lost", "lost"]
+        ["saved", "lost"]
     );
 }
 

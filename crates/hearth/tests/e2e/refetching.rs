@@ -1,10 +1,10 @@
-//! A server that was restored or recovered gets its member's edits back from the host.
+//! A server that was restored gets its own edits back from the host.
 
 use hearth_core::{Action, Nonce};
 use hearth_home::api::WriteOnce;
 use serde_json::Value;
 
-use crate::harness::{Cli, Dev, Fields, REJECTED, Writer, eventually, post};
+use crate::harness::{Cli, Dev, Fields, NODES, REJECTED, Writer, eventually, post};
 use crate::home_backups::{HOME, until_records};
 use crate::keeping::recovered;
 
@@ -55,29 +55,31 @@ fn a_write_that_is_repeated_after_a_restore_gets_its_first_edit() {
 }
 
 #[test]
-fn a_recovered_server_brings_back_what_the_host_then_loses() {
+fn a_restored_server_gets_from_its_paired_device_a_text_that_the_host_lacks() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
-    let group = &b.found_with(&[]);
-    dev.back_up_host();
-    a.ok(&["join", group]);
-    let first = &a.post(group, "a draft");
-    a.ok(&["revise", first, "revised"]);
-    a.post(group, "second");
-    a.ok(&["react", first, "👍"]);
-    let desk = recovered(&mut dev, &a, "desk");
-    dev.kill(HOME);
-    desk.ok(&["fetch-records"]);
+    let group = &b.found_with(&[&a]);
+    let phone = dev.add_paired(&a, "phone");
+    dev.back_up_accounts();
+    a.ok(&["post", group, "general", "uncached", "--no-cache"]);
+    a.post(group, "cached");
+    until_synced(&phone, group);
+    dev.kill("phone");
+    dev.lose_and_restore(&[]);
+    // The nodes hold an uncached text in memory for some seconds.
+    NODES.iter().for_each(|node| dev.kill(node));
+    NODES.iter().for_each(|node| dev.restart(node));
+    dev.restart(HOME);
+    eventually("it has caught up", || a.run(&["fetch-records"]).code != 1);
+    until_records(&a, group, &["cached"]);
 
-    dev.lose_all_since_the_backup();
-    eventually("all is back", || {
-        let read = b.run(&["read", group, "general", "--json"]);
-        read.code == 0 && {
-            let read = read.json();
-            read.column("posts", "text") == ["revised", "second"]
-                && read["posts"][0]["reactions"][0]["count"] == 1
-        }
-    });
+    dev.restart("phone");
+    until_synced(&a, group);
+}
+
+fn until_synced(member: &Cli, group: &str) {
+    eventually("it syncs", || member.run(&["peer", "sync"]).code == 0);
+    until_records(member, group, &["cached", "uncached"]);
 }
 
 #[test]
@@ -85,7 +87,6 @@ fn a_restored_server_queues_the_retractions_of_recovered_posts_while_offline() {
     let mut dev = Dev::start();
     let (a, b) = dev.members();
     let group = &a.found_with(&[&b]);
-    // Edits that share a run do not come back with their records.
     dev.go_offline("home-b");
     let posts = ["one", "two"].map(|it| b.queue(&["post", group, "general", it]));
     dev.go_online("home-b");
